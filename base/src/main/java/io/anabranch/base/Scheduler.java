@@ -1,0 +1,39 @@
+package io.anabranch.base;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * The only source of time, chance and threads for protocol code, so that a simulation can run the
+ * real classes from a seed.
+ */
+public interface Scheduler {
+  /** Returns a monotonic clock. */
+  long nanos();
+
+  /** Returns the wall clock, which is for reports and never for safety. */
+  long epochMillis();
+
+  RandomGenerator random();
+
+  /** Starts a loop. A task that throws has broken an invariant and stops the process. */
+  Loop loop(String name);
+
+  /** Runs code that waits by {@link #await} and {@link #sleep}, on a virtual thread. */
+  <T> CompletableFuture<T> spawn(String name, Supplier<T> task);
+
+  /** Runs disk or processor work that waits for no other task, on a bounded pool. */
+  <T> CompletableFuture<T> offload(Supplier<T> task);
+
+  /** Waits for a future that is itself bounded in time, and rethrows its unchecked failure. */
+  <T> T await(CompletableFuture<T> future);
+
+  /** Returns a future that completes after the delay. Cancelling it frees the timer. */
+  CompletableFuture<Void> after(Duration delay);
+
+  default void sleep(Duration duration) {
+    await(after(duration));
+  }
+}

@@ -1,0 +1,4 @@
+package io.anabranch.model.schema;
+
+/** A table's identity, which outlives its name. */
+public record TableId(long value) {}

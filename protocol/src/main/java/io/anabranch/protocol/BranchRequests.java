@@ -1,0 +1,120 @@
+package io.anabranch.protocol;
+
+import io.anabranch.net.Done;
+import io.anabranch.net.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the catalog and gateways send to the leaders of branch shards. Every request may be
+ * repeated. A step is a number that the catalog only raises: a shard ignores a command whose step
+ * is not above the last that it took for the same branch, or for the mirror.
+ */
+public final class BranchRequests {
+  private BranchRequests() {}
+
+  /** Seeds the mirror if there is none. Answers once it is seeded, or after the wait. */
+  public record KeepMirror(long step, int waitMillis) implements Request<MirrorReport> {}
+
+  /** Deletes the mirror, unless a branch exists. */
+  public record ReleaseMirror(long step) implements Request<Done> {}
+
+  /** Sent before the cut is made, and again with a new cut id if that one was void. */
+  public record CreateAt(DatabaseId branch, long step, String name, long cutId, boolean paused)
+      implements Request<Done> {}
+
+  /** Sent before the cut is made, and again with a new cut id if that one was void. */
+  public record PauseAt(DatabaseId branch, long step, long cutId) implements Request<Done> {}
+
+  /** Feeds a paused branch again. */
+  public record Resume(DatabaseId branch, long step) implements Request<Done> {}
+
+  /** Discards the branch's own rows. */
+  public record Reset(DatabaseId branch, long step) implements Request<Done> {}
+
+  /** Removes the branch, and whatever only it used. */
+  public record Drop(DatabaseId branch, long step) implements Request<Done> {}
+
+  /**
+   * Reports once the branch has started, its P has reached the position and it awaits no cut, or
+   * after the wait.
+   */
+  public record Await(DatabaseId branch, long position, int waitMillis)
+      implements Request<BranchReport> {}
+
+  /** Reports on the mirror and every branch. */
+  public record Inspect() implements Request<ShardReport> {}
+
+  /** Finds a branch that answers queries, or fails with 3D000. */
+  public record Resolve(String name) implements Request<DatabaseId> {}
+
+  /** Lists misfits. */
+  public record ListMisfits(DatabaseId branch, int limit) implements Request<Misfit.Listing> {}
+
+  /**
+   * Starts the verification with this id if it is new, and reports when it ends or after the wait.
+   */
+  public record Verify(DatabaseId branch, long verificationId, int waitMillis)
+      implements Request<Verification> {}
+
+  /**
+   * How a branch is being fed on one shard. CATCHING_UP stands still while its tables are rebuilt.
+   */
+  public enum Feeding {
+    AWAITING_CUT,
+    LIVE,
+    CATCHING_UP,
+    PAUSED,
+    NEEDS_REBASE
+  }
+
+  /** The mirror of one shard. */
+  public record MirrorReport(
+      boolean seeded,
+      long bytesCopied,
+      long bytesTotal,
+      long appliedPosition,
+      long productionPosition,
+      @Nullable String problem) {}
+
+  /** One branch on one shard. The cut id is that of the last marker that it acted on. */
+  public record BranchReport(
+      DatabaseId branch,
+      Feeding feeding,
+      long cutId,
+      long schemaVersion,
+      long startPosition,
+      long appliedPosition,
+      long productionPosition,
+      long lagMillis,
+      long misfitRows,
+      long ownRows) {}
+
+  /** Everything on one branch shard. */
+  public record ShardReport(MirrorReport mirror, List<BranchReport> branches, long diskBytes) {}
+
+  /**
+   * A verification's progress or result.
+   *
+   * @param direct whether the branch was compared with production at P; if not, production's log no
+   *     longer reaches P, and the mirror was compared with production and the branch with the
+   *     mirror
+   */
+  public record Verification(
+      boolean finished,
+      long position,
+      long rowsChecked,
+      boolean direct,
+      long differenceCount,
+      List<Difference> differences) {}
+
+  /** A row that is not what production's rows give. */
+  public record Difference(String table, List<Misfit.KeyPart> key, Kind kind) {
+    /** How the branch is wrong. */
+    public enum Kind {
+      MISSING,
+      EXTRA,
+      CHANGED
+    }
+  }
+}

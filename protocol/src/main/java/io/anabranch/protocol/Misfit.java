@@ -1,0 +1,20 @@
+package io.anabranch.protocol;
+
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Type;
+import java.util.List;
+
+/**
+ * A row that does not fit a schema.
+ *
+ * @param key the row's production key, in key order
+ */
+public record Misfit(String table, List<KeyPart> key, SqlState state, String reason) {
+  /** One key column, and its value as PostgreSQL prints it. */
+  public record KeyPart(String column, Type type, String text) {}
+
+  /** How many misfits there are, and the first of them. */
+  public record Listing(long count, List<Misfit> first) {
+    public static final Listing NONE = new Listing(0, List.of());
+  }
+}

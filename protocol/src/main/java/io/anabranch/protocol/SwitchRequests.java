@@ -1,0 +1,78 @@
+package io.anabranch.protocol;
+
+import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the catalog sends to shard leaders to switch a schema. Every request may be repeated. Switch
+ * ids and attempts only rise, and a shard refuses one below the highest that it has seen end.
+ */
+public final class SwitchRequests {
+  /** The shard of each cluster that holds the decision records. */
+  public static final int DECISION_SHARD = 0;
+
+  private SwitchRequests() {}
+
+  /** How an attempt ends. */
+  public enum Outcome {
+    COMMIT,
+    ABORT
+  }
+
+  /** Where a shard is in a switch. */
+  public enum Phase {
+    UNKNOWN,
+    BUILDING,
+    VERIFYING,
+    READY,
+    ARMED,
+    SWAPPED,
+    CANCELLED,
+    FAILED
+  }
+
+  /** A shard's report. Misfits are listed from READY on; the swap position is 0 until SWAPPED. */
+  public record Progress(
+      Phase phase,
+      long rowsCopied,
+      long rowsTotal,
+      long bytesCopied,
+      Misfit.Listing misfits,
+      long swapPosition,
+      long longestBlockMicros,
+      @Nullable String failure) {}
+
+  /** Starts to build the shadows. */
+  public record Begin(DatabaseId database, long switchId, SwitchPlan plan)
+      implements Request<Progress> {}
+
+  /** Reports progress, waiting up to the given time while the shard is building or verifying. */
+  public record Watch(DatabaseId database, long switchId, int waitMillis)
+      implements Request<Progress> {}
+
+  /** Asks for a vote. Any phase but ARMED is a refusal of this attempt. */
+  public record Arm(DatabaseId database, long switchId, long attempt)
+      implements Request<Progress> {}
+
+  /** Writes the decision record if it is still empty, and returns what it holds. */
+  public record Decide(DatabaseId database, long switchId, long attempt, Outcome proposed)
+      implements Request<Outcome> {}
+
+  /** Swaps or disarms, as the decision record says. */
+  public record Finish(DatabaseId database, long switchId, long attempt, Outcome outcome)
+      implements Request<Progress> {}
+
+  /** Ends a switch. Sent to the decision shard first, which answers SWAPPED if it is too late. */
+  public record Cancel(DatabaseId database, long switchId) implements Request<Progress> {}
+
+  /** Asks for exact row counts and disk use. */
+  public record Measure(DatabaseId database) implements Request<Sizes> {}
+
+  /** One shard's tables and room. */
+  public record Sizes(List<TableSize> tables, long freeDiskBytes) {}
+
+  /** One table on one shard, with its indexes. */
+  public record TableSize(TableId table, long rows, long diskBytes) {}
+}

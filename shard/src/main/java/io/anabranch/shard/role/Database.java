@@ -1,0 +1,41 @@
+package io.anabranch.shard.role;
+
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One database on this shard between two applied commands. It is immutable, so any thread may use
+ * it.
+ */
+public interface Database {
+  Schema schema();
+
+  TableReader table(TableId table, StoreReader store);
+
+  /** Returns a table as the pending switch will have it. Its trees must be complete. */
+  TableReader shadow(TableId table, StoreReader store);
+
+  /** Returns whether queries on the table must warn of misfits. */
+  boolean hasMisfits(TableId table, StoreReader store);
+
+  /**
+   * Returns the trees that must be complete before the pending switch can swap. They may be
+   * replaced until it is armed.
+   */
+  Set<TreeId> switchTrees();
+
+  /**
+   * Returns the rows that stop the pending switch. For production, finding none takes constant
+   * time.
+   */
+  Misfit.Listing switchMisfits(StoreReader store, int limit);
+
+  List<SwitchRequests.TableSize> sizes(Store store);
+}

@@ -1,0 +1,52 @@
+package io.anabranch.shard.role;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** What the shard server does for its role. Methods are for the loop. */
+public interface ShardHost {
+  int shard();
+
+  Loop loop();
+
+  Scheduler scheduler();
+
+  /** Returns the store, which a Raft snapshot replaces; {@link ShardRole#load} follows. */
+  Store store();
+
+  /** Returns a folder on the store's disk for the role's own files. */
+  Path folder();
+
+  /**
+   * Logs a role's command. Completes on the loop once applied here, or fails if this replica does
+   * not lead.
+   */
+  CompletableFuture<Void> propose(Bytes command);
+
+  /**
+   * Completes on the loop once this replica, as leader, has applied all that was committed at the
+   * call.
+   */
+  CompletableFuture<Void> confirmLeadership();
+
+  /**
+   * Completes on the loop once the trees are complete or staged here and on a majority; it waits a
+   * while for all.
+   */
+  CompletableFuture<Void> awaitTrees(Set<TreeId> trees);
+
+  /** Returns whether a switch is armed, or being armed, for any database. */
+  boolean switching();
+
+  /** Looks again at a command that was waiting for trees. */
+  void retryApply();
+
+  /** Gives up this replica's data and fetches a snapshot from the leader. */
+  void refetch(String reason);
+}

@@ -1,0 +1,66 @@
+package io.anabranch.shard.role;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.store.Batch;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard holds: production's tables and change log, or a mirror and its branches. The shard
+ * server runs transactions and switches the same way for both, and leaves storage to the role.
+ *
+ * <p>Methods run on the shard's loop. Those that take a batch apply a logged command, so they must
+ * be deterministic. Commits may share a batch; every other command gets its own. The role owns the
+ * forest, the change log and the meta keys that start with 'r'.
+ */
+public interface ShardRole extends AutoCloseable {
+  /** Reads the role's state, at start and after a Raft snapshot was installed. */
+  void load();
+
+  /** Returns the database, or null if it does not exist or does not answer yet. */
+  @Nullable Database database(DatabaseId id);
+
+  /** Returns production's newest position, or a branch's P. */
+  long position(DatabaseId id);
+
+  /** Throws the error that refuses a commit of this many more bytes, if there is one. */
+  void admit(DatabaseId id, long bytes);
+
+  /** Applies a commit and returns its position. Each key appears once. */
+  long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis);
+
+  /** Logs a cut's marker and returns its position. */
+  long mark(Batch batch, long cutId, long epochMillis);
+
+  void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);
+
+  void cancelSwitch(Batch batch, DatabaseId id, long epochMillis);
+
+  /** Makes the pending switch the schema and returns its position. Its trees are complete here. */
+  long swap(Batch batch, DatabaseId id, long epochMillis);
+
+  /**
+   * Returns the trees that must be complete or staged here before one of the role's commands
+   * applies.
+   */
+  Set<TreeId> requires(Bytes command);
+
+  /** Applies one of the role's own commands. */
+  void apply(Batch batch, Bytes command);
+
+  /** Runs after batches were committed, on every replica. */
+  void applied();
+
+  /** Runs when this replica leads and has applied its whole log. */
+  void startLeading();
+
+  void stopLeading();
+
+  @Override
+  void close();
+}

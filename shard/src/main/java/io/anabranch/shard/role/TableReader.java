@@ -1,0 +1,17 @@
+package io.anabranch.shard.role;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.IndexId;
+import org.jspecify.annotations.Nullable;
+
+/** One table of one database on this shard, as committed. Rows are in the table's layout. */
+public interface TableReader {
+  @Nullable Bytes get(Bytes key);
+
+  RowCursor scan(KeyRange range, boolean reverse);
+
+  /** Returns a cursor whose keys are index entries and whose values are the rows. */
+  RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse);
+}

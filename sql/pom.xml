@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.anabranch</groupId>
+    <artifactId>anabranch</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>anabranch-sql</artifactId>
+  <description>The SQL parser, the binder, schema edits and the SQL printer</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.anabranch</groupId>
+    <artifactId>anabranch</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>anabranch-store</artifactId>
+  <description>Trees of rows on RocksDB, the builder and the change log</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.rocksdb</groupId>
+      <artifactId>rocksdbjni</artifactId>
+    </dependency>
+  </dependencies>
+</project>

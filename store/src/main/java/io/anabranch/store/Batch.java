@@ -1,0 +1,38 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** One atomic step. Readers, and a restart, see all of it or none. */
+public interface Batch {
+  /** Returns a root's row, with this batch's writes. */
+  @Nullable Bytes get(TreeId root, Bytes key);
+
+  /**
+   * Changes a root's row, and every tree derived from it. The before image must be the present row.
+   */
+  void write(TreeId root, Bytes key, @Nullable Bytes before, @Nullable Bytes after);
+
+  void putMeta(Bytes key, Bytes value);
+
+  void deleteMeta(Bytes key);
+
+  /** Adds to the change log. Positions must be contiguous, unless the log is empty. */
+  void appendLog(long position, long epochMillis, Bytes entry);
+
+  /** Removes the change log up to and including a position. */
+  void trimLog(long through);
+
+  /**
+   * Replaces the forest when this batch commits; no row may be written after it in the same batch.
+   * A new tree is built in the background (at once, if its source is empty and complete), and one
+   * left out is deleted slowly. A complete tree whose definition changes keeps its entries and
+   * misfits, except that one which becomes a root loses its misfits: the caller vouches that both
+   * definitions give the same entries. A new freeze holds its trees, which must be complete, as
+   * they are now.
+   */
+  void reshape(Forest forest);
+
+  /** Makes the batch visible. It is durable once {@link Store#durableIndex} reaches the index. */
+  void commit(long appliedIndex);
+}

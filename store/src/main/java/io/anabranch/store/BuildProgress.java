@@ -1,0 +1,15 @@
+package io.anabranch.store;
+
+import org.jspecify.annotations.Nullable;
+
+/** How far this replica is with one tree. Rows and bytes count the source. */
+public record BuildProgress(
+    Phase phase, long rowsDone, long rowsTotal, long bytesDone, @Nullable String failure) {
+  /** The steps of a build. COMPLETE is after the tree was read back and found right. */
+  public enum Phase {
+    BUILDING,
+    VERIFYING,
+    COMPLETE,
+    FAILED
+  }
+}

@@ -1,0 +1,4 @@
+package io.anabranch.store;
+
+/** Names a durable, unchanging view of some trees. */
+public record FreezeId(long value) {}

@@ -1,0 +1,78 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Bytes;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's data. It has no write-ahead log of its own: after a crash it opens at some earlier
+ * batch, and the Raft log replays the rest. Methods are for the shard's loop unless they say
+ * otherwise, and none that the loop calls waits for the disk.
+ */
+public interface Store extends StoreReader, AutoCloseable {
+  long appliedIndex();
+
+  /** Returns the index that a crash cannot undo. Any thread. */
+  long durableIndex();
+
+  /** Makes what is committed durable. Blocks, so not for the loop. */
+  void flush();
+
+  Batch batch();
+
+  Snapshot snapshot();
+
+  Forest forest();
+
+  BuildProgress progress(TreeId tree);
+
+  /** Sets what runs on the loop whenever a build changes phase. */
+  void onProgress(Runnable listener);
+
+  /** Tells the builder how write latency compares with its usual value, so that it can yield. */
+  void reportPressure(double ratio);
+
+  /** Returns the bytes of disk that a tree takes. */
+  long diskBytes(TreeId tree);
+
+  long freeDiskBytes();
+
+  LogExtent logExtent();
+
+  /** Returns entries from a position on, at least one if it is held. Any thread. */
+  List<Bytes> readLog(long from, int maxBytes);
+
+  /** Returns the position through which the log must be trimmed to meet both limits. */
+  long trimPoint(long maxBytes, long oldestEpochMillis);
+
+  /** Links a consistent copy into a new folder and returns its applied index. Blocks. */
+  long checkpoint(Path folder);
+
+  /** Opens a copy of another store's checkpoint, to take trees from. Blocks. */
+  Donor openDonor(Path folder);
+
+  /** Another store's checkpoint. */
+  interface Donor extends AutoCloseable {
+    @Nullable Bytes meta(Bytes key);
+
+    /**
+     * Takes complete trees, without copying rows, and durably holds them under new ids (the map's
+     * values) until a reshape names those ids or {@link Store#discardStaged} is called. Blocks.
+     */
+    void stage(Map<TreeId, TreeId> trees);
+
+    @Override
+    void close();
+  }
+
+  /** Returns the ids that a donor has staged and no reshape has named yet. */
+  Set<TreeId> staged();
+
+  void discardStaged();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,16 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the store between two batches. */
+public interface StoreReader {
+  /** Returns a tree as it is now, or as the given freeze holds it. */
+  TreeReader tree(TreeId tree, @Nullable FreezeId at);
+
+  @Nullable Bytes meta(Bytes key);
+
+  RowCursor scanMeta(KeyRange range);
+}

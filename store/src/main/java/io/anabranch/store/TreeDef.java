@@ -1,0 +1,47 @@
+package io.anabranch.store;
+
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Layout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an ordered tree of keys and values holds. Only roots are written. Every other tree is a pure
+ * function of its source, which the store builds and then keeps current in the source's own batch.
+ */
+public sealed interface TreeDef {
+  /** Rows that callers write. */
+  record Root(Layout layout) implements TreeDef {}
+
+  /** A tree computed from another. */
+  sealed interface Derived extends TreeDef {
+    TreeId source();
+
+    /** Returns the frozen view of the source that this tree is built from once, or null if live. */
+    @Nullable FreezeId at();
+  }
+
+  /**
+   * Translated rows. A row that cannot be converted is left out and is a misfit. Of rows that
+   * collide on a new key, the one with the lowest source key shows and the others are misfits.
+   */
+  record Rows(TreeId source, @Nullable FreezeId at, RowMapping mapping) implements Derived {}
+
+  /**
+   * Index entries of a root or of translated rows: the encoded parts, then the row's key. A row
+   * whose expression fails is a misfit, as is each row but the lowest of those that share a unique
+   * value.
+   */
+  record Entries(
+      TreeId source,
+      @Nullable FreezeId at,
+      List<Index.Part> parts,
+      @Nullable Expr predicate,
+      boolean unique)
+      implements Derived {}
+
+  /** Only misfits: the rows for which a condition is false or fails. */
+  record Rule(TreeId source, @Nullable FreezeId at, Expr condition) implements Derived {}
+}

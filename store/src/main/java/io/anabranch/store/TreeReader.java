@@ -1,0 +1,30 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one complete tree. */
+public interface TreeReader {
+  @Nullable Bytes get(Bytes key);
+
+  RowCursor scan(KeyRange range, boolean reverse);
+
+  /** Returns the number of entries, in constant time. */
+  long count();
+
+  /** Returns an order-free hash of all entries, in constant time. */
+  long digest();
+
+  /** Returns the number of misfits, in constant time. */
+  long misfitCount();
+
+  /** Gives each misfit to the visitor until it returns false. */
+  void misfits(Predicate<TreeMisfit> visitor);
+
+  /** Returns, lowest first, the keys of the source rows that translate to this key. */
+  List<Bytes> sourceKeys(Bytes key);
+}
