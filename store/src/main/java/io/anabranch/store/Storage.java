@@ -5,6 +5,7 @@ import io.anabranch.base.Scheduler;
 import java.nio.file.Path;
 
 /** What the stores of one node share: a memory budget, and the threads that build trees. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Storage implements AutoCloseable {
   private Storage() {}
 
