@@ -1,0 +1,51 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Bytes;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One replica of a replicated log. Any thread may call it. The futures of {@link #propose} and
+ * {@link #readBarrier} complete on the state machine's loop, and fail with {@link RaftException}
+ * soon after this replica loses its majority, so they need no timeout.
+ */
+public interface RaftGroup<R> extends AutoCloseable {
+  int MAX_COMMAND_BYTES = 256 << 20;
+
+  /**
+   * Logs a command if this replica still leads in the term. Commands proposed from one thread are
+   * logged in that order, and once one fails, every later one of that term fails too, unless the
+   * failure is {@link RaftException.Reason#OVERLOADED}. Completes just after the call of {@link
+   * StateMachine#apply} that applied it.
+   */
+  CompletableFuture<R> propose(long term, Bytes command);
+
+  /**
+   * Completes once a majority has confirmed, after this call, that this replica leads in the term,
+   * and it has applied all that was committed at the call. Concurrent calls share a round trip.
+   */
+  CompletableFuture<Void> readBarrier(long term);
+
+  /** Offers a stalled state machine its commands again. Harmless at any other time. */
+  void resume();
+
+  /** Stops applying, and installs a snapshot of the leader's that is at least as new. */
+  void refetch(String reason);
+
+  /**
+   * Finishes the proposals in flight and passes leadership to the best placed peer. Completes when
+   * another replica leads or the attempt has timed out, and at once on a follower.
+   */
+  CompletableFuture<Void> handOver();
+
+  /**
+   * The operator's override: lets a restarted replica vote without hearing from the peers that it
+   * waits for. Writes that only those peers hold are lost.
+   */
+  void overrideGate();
+
+  RaftStatus status();
+
+  /** Hands over if leading, and stops. Waits by the scheduler, so it is not for a loop. */
+  @Override
+  void close();
+}

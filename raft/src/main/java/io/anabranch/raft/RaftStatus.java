@@ -1,0 +1,30 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's view of its group, at most a heartbeat old.
+ *
+ * @param leader a hint for clients that asked the wrong replica
+ * @param caughtUp whether it votes, knows a leader, and is applying what that leader commits
+ * @param waiting why it is not caught up, in words for an operator
+ */
+public record RaftStatus(
+    Role role,
+    long term,
+    @Nullable NodeId leader,
+    long lastIndex,
+    long commitIndex,
+    long appliedIndex,
+    boolean caughtUp,
+    @Nullable String waiting) {
+  /** A replica's part in its group. */
+  public enum Role {
+    /** Restarted, and not yet allowed to vote. */
+    RECOVERING,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+}

@@ -1,0 +1,14 @@
+package io.anabranch.raft;
+
+/**
+ * A group's sizes. Tests shrink them to reach rare paths often.
+ *
+ * @param fragmentBytes the most that one entry or one message carries
+ * @param segmentBytes the size of a log file
+ * @param cacheBytes how much of the log's applied tail stays in memory
+ * @param retainBytes how much log is kept for lagging peers, and how much more may build up before
+ *     the state machine is asked to flush
+ */
+public record RaftTuning(int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes) {
+  public static final RaftTuning DEFAULT = new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20);
+}

@@ -1,0 +1,52 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Bytes;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What a group replicates. It needs no write-ahead log: after a crash it opens at some earlier
+ * command and the group replays the rest. Methods run on its own loop unless they say otherwise.
+ *
+ * @param <R> what applying a command tells its proposer
+ */
+public interface StateMachine<R> {
+  /** A committed command. Indexes rise, with gaps where the log holds entries of its own. */
+  record Command(long index, long term, Bytes data) {}
+
+  /** Returns the index of the last command applied, or 0. Read at open and after an install. */
+  long appliedIndex();
+
+  /**
+   * Applies commands in order and returns one result for each that it applied. Returning fewer
+   * stalls the replica until {@link RaftGroup#resume}, when the rest are offered again. A stalled
+   * replica still logs and votes. A leader that stays stalled hands over.
+   */
+  List<R> apply(List<Command> commands);
+
+  /** This replica leads, and has applied every command that earlier leaders committed. */
+  void startLeading(long term);
+
+  /** Follows each {@link #startLeading}, before the proposals still in flight fail. */
+  void stopLeading();
+
+  /** Returns an applied index that a crash cannot undo; the log is trimmed to it. Any thread. */
+  long durableIndex();
+
+  /** Makes what is applied durable, because the log has grown. Runs off the loop and may block. */
+  void flush();
+
+  /**
+   * Writes or links a consistent copy of the state into a folder that does not exist yet, and
+   * returns the copy's applied index. Runs off the loop and may block.
+   */
+  long checkpoint(Path folder);
+
+  /**
+   * Replaces the state, atomically and durably, with another replica's checkpoint. The folder is
+   * synced, lies under the group's own, and may be moved away. Nothing is applied until the future
+   * completes, and an earlier stall is forgotten.
+   */
+  CompletableFuture<Void> install(Path folder);
+}
