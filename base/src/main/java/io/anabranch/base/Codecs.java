@@ -1,0 +1,163 @@
+package io.anabranch.base;
+
+import com.google.common.primitives.Primitives;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the codec of a Java type. */
+final class Codecs {
+  private static final Map<Class<?>, Codec> SCALARS =
+      Map.ofEntries(
+          scalar(Boolean.class, (out, value) -> out.unsigned(value ? 1 : 0), WireInput::flag),
+          scalar(Byte.class, (out, value) -> out.fixed(value, 1), in -> (byte) in.fixed(1)),
+          scalar(
+              Short.class,
+              (out, value) -> out.signed(value),
+              in -> (short) in.signed(Short.MIN_VALUE, Short.MAX_VALUE)),
+          scalar(
+              Character.class,
+              (out, value) -> out.signed(value),
+              in -> (char) in.signed(0, Character.MAX_VALUE)),
+          scalar(
+              Integer.class,
+              (out, value) -> out.signed(value),
+              in -> (int) in.signed(Integer.MIN_VALUE, Integer.MAX_VALUE)),
+          scalar(Long.class, WireOutput::signed, WireInput::signed),
+          scalar(
+              Float.class,
+              (out, value) -> out.fixed(Float.floatToIntBits(value), 4),
+              in -> Float.intBitsToFloat((int) in.fixed(4))),
+          scalar(
+              Double.class,
+              (out, value) -> out.fixed(Double.doubleToLongBits(value), 8),
+              in -> Double.longBitsToDouble(in.fixed(8))),
+          scalar(
+              String.class,
+              (out, value) -> out.run(value.getBytes(StandardCharsets.UTF_8)),
+              WireInput::text),
+          scalar(Bytes.class, (out, value) -> out.run(value.array()), in -> Bytes.wrap(in.run())),
+          scalar(
+              UUID.class,
+              (out, value) -> {
+                out.fixed(value.getMostSignificantBits(), 8);
+                out.fixed(value.getLeastSignificantBits(), 8);
+              },
+              in -> new UUID(in.fixed(8), in.fixed(8))),
+          scalar(
+              Duration.class,
+              (out, value) -> {
+                out.signed(value.getSeconds());
+                out.signed(value.toNanosPart());
+              },
+              in -> Duration.ofSeconds(in.signed(), in.signed(0, 999_999_999))),
+          scalar(
+              Instant.class,
+              (out, value) -> {
+                out.signed(value.getEpochSecond());
+                out.signed(value.getNano());
+              },
+              in ->
+                  Instant.ofEpochSecond(
+                      in.signed(Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()),
+                      in.signed(0, 999_999_999))));
+
+  private static final ClassValue<Codec> BY_CLASS =
+      new ClassValue<>() {
+        @Override
+        protected Codec computeValue(Class<?> type) {
+          return create(type);
+        }
+      };
+
+  private Codecs() {}
+
+  static Codec of(Class<?> type) {
+    return BY_CLASS.get(type);
+  }
+
+  static Codec of(AnnotatedType type) {
+    Codec codec =
+        switch (type.getType()) {
+          case Class<?> plain -> of(plain);
+          case ParameterizedType generic ->
+              CollectionCodecs.of(
+                  (Class<?>) generic.getRawType(),
+                  Stream.of(((AnnotatedParameterizedType) type).getAnnotatedActualTypeArguments())
+                      .map(Codecs::of)
+                      .toList());
+          default -> throw unsupported(type);
+        };
+    return isNullable(type) ? new OrNull(codec) : codec;
+  }
+
+  static boolean isNullable(AnnotatedType type) {
+    return type.isAnnotationPresent(Nullable.class);
+  }
+
+  static IllegalArgumentException unsupported(Object type) {
+    return new IllegalArgumentException("Wire cannot encode " + type);
+  }
+
+  static <T> Codec from(
+      Class<T> type, BiConsumer<WireOutput, T> writer, Function<WireInput, ?> reader) {
+    return new Codec() {
+      @Override
+      public void write(WireOutput out, @Nullable Object value) {
+        writer.accept(out, type.cast(Objects.requireNonNull(value)));
+      }
+
+      @Override
+      public Object read(WireInput in) {
+        return reader.apply(in);
+      }
+    };
+  }
+
+  private static <T> Map.Entry<Class<?>, Codec> scalar(
+      Class<T> type, BiConsumer<WireOutput, T> writer, Function<WireInput, T> reader) {
+    return Map.entry(type, from(type, writer, reader));
+  }
+
+  private static Codec create(Class<?> type) {
+    if (type.isRecord()) {
+      return new RecordCodec(type);
+    }
+    if (type.isEnum()) {
+      return TaggedCodecs.ofEnum(type);
+    }
+    Codec scalar = SCALARS.get(Primitives.wrap(type));
+    if (scalar != null) {
+      return scalar;
+    }
+    if (type.isSealed()) {
+      return TaggedCodecs.ofSealed(type);
+    }
+    throw unsupported(type);
+  }
+
+  private record OrNull(Codec present) implements Codec {
+    @Override
+    public void write(WireOutput out, @Nullable Object value) {
+      out.unsigned(value == null ? 0 : 1);
+      if (value != null) {
+        present.write(out, value);
+      }
+    }
+
+    @Override
+    public @Nullable Object read(WireInput in) {
+      return in.flag() ? present.read(in) : null;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.anabranch.base;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Named places at which a test can crash or freeze a process. They cost one read while off.
+ *
+ * <p>A process that is started with {@code ANABRANCH_FAILPOINTS=FOLDER} looks for a file named
+ * after each point that it reaches. The file holds {@code crash} or {@code freeze}. The first
+ * process to rename it to {@code NAME.reached} acts on it, and writes its process id there. A
+ * frozen thread goes on when that file is deleted.
+ */
+public final class Failpoints {
+  public static final String FOLDER_VARIABLE = "ANABRANCH_FAILPOINTS";
+  private static final int CRASH_EXIT_CODE = 137;
+  private static volatile @Nullable Consumer<String> listener = fromEnvironment();
+
+  private Failpoints() {}
+
+  public static void reach(String name) {
+    Consumer<String> current = listener;
+    if (current != null) {
+      current.accept(name);
+    }
+  }
+
+  /** Sends every point of this process to the listener, for tests that run nodes in one JVM. */
+  public static void listen(@Nullable Consumer<String> newListener) {
+    listener = newListener;
+  }
+
+  private static @Nullable Consumer<String> fromEnvironment() {
+    String folder = System.getenv(FOLDER_VARIABLE);
+    return folder == null
+        ? null
+        : name -> act(Path.of(folder, name), Path.of(folder, name + ".reached"));
+  }
+
+  private static void act(Path armed, Path reached) {
+    if (!armed.toFile().exists() || !armed.toFile().renameTo(reached.toFile())) {
+      return;
+    }
+    try {
+      boolean crash = Files.readString(reached).strip().equals("crash");
+      Files.writeString(
+          reached,
+          Long.toString(ProcessHandle.current().pid()),
+          StandardOpenOption.TRUNCATE_EXISTING);
+      if (crash) {
+        Runtime.getRuntime().halt(CRASH_EXIT_CODE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    while (Files.exists(reached)) {
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.anabranch.base;
+
+import java.util.Objects;
+
+/**
+ * The one binary encoding of records, for the network and for disk.
+ *
+ * <p>It takes primitives and their boxes, String, {@link Bytes}, UUID, Duration, Instant, enums,
+ * records, sealed interfaces, List, Set, Map and their Sequenced, Sorted and Navigable kinds.
+ * Anything marked {@code @Nullable} may be null. Equal values give equal bytes, so a plain Set or
+ * Map does not keep its order. Decoded collections are unmodifiable.
+ *
+ * <p>Enum constants and the subtypes of a sealed interface are tagged by name: they may be added
+ * and reordered, but not renamed. A record may gain nullable fields at its end. Older code reads
+ * such a record while the new fields are null, and otherwise refuses it rather than drop data.
+ */
+public final class Wire {
+  private Wire() {}
+
+  public static <T> Bytes encode(Class<T> type, T value) {
+    var out = new WireOutput();
+    Codecs.of(type).write(out, value);
+    return Bytes.wrap(out.toArray());
+  }
+
+  /** Decodes all of the bytes, or throws {@link WireException}. */
+  public static <T> T decode(Class<T> type, Bytes bytes) {
+    return decode(type, bytes.array(), 0, bytes.length());
+  }
+
+  /** Decodes all of a slice, or throws {@link WireException}. */
+  public static <T> T decode(Class<T> type, byte[] array, int offset, int length) {
+    var in = new WireInput(array, offset, length);
+    Object value = Codecs.of(type).read(in);
+    in.requireEnd();
+    return type.cast(Objects.requireNonNull(value));
+  }
+}

@@ -1,0 +1,138 @@
+package io.anabranch.base;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class WireTest {
+  enum Colour {
+    RED,
+    GREEN {
+      @Override
+      public String toString() {
+        return "green";
+      }
+    }
+  }
+
+  enum Reordered {
+    BLUE,
+    GREEN,
+    RED
+  }
+
+  sealed interface Tree {}
+
+  record Leaf(long value) implements Tree {}
+
+  record Fork(Tree left, @Nullable Tree right) implements Tree {}
+
+  record Everything(
+      boolean flag,
+      int small,
+      double real,
+      String text,
+      Bytes bytes,
+      Colour colour,
+      List<@Nullable String> list,
+      Set<Integer> set,
+      Map<String, List<Tree>> map,
+      NavigableMap<Long, Long> sorted,
+      Duration time,
+      @Nullable Long absent) {}
+
+  record Old(int id) {}
+
+  record New(int id, @Nullable String note) {}
+
+  private static Everything sample(List<Integer> setOrder) {
+    return new Everything(
+        true,
+        Integer.MIN_VALUE,
+        -0.5,
+        "żółć",
+        Bytes.utf8("x"),
+        Colour.GREEN,
+        Arrays.asList("a", null),
+        new LinkedHashSet<>(setOrder),
+        Map.of("a", List.of(new Fork(new Leaf(Long.MIN_VALUE), null)), "b", List.of()),
+        new TreeMap<>(Map.of(2L, 1L, -1L, 0L)),
+        Duration.ofMillis(-1500),
+        null);
+  }
+
+  @Test
+  void readsWhatItWrote() {
+    var value = sample(List.of(3, 1, 2));
+    assertThat(Wire.decode(Everything.class, Wire.encode(Everything.class, value)))
+        .isEqualTo(value);
+  }
+
+  @Test
+  void equalValuesGiveEqualBytes() {
+    assertThat(Wire.encode(Everything.class, sample(List.of(1, 2, 3))))
+        .isEqualTo(Wire.encode(Everything.class, sample(List.of(3, 1, 2))));
+  }
+
+  @Test
+  void tagsSurviveReordering() {
+    assertThat(Wire.decode(Reordered.class, Wire.encode(Colour.class, Colour.RED)))
+        .isEqualTo(Reordered.RED);
+  }
+
+  @Test
+  void recordsGainTrailingNullableFields() {
+    assertThat(Wire.decode(New.class, Wire.encode(Old.class, new Old(7))))
+        .isEqualTo(new New(7, null));
+    assertThat(Wire.decode(Old.class, Wire.encode(New.class, new New(7, null))))
+        .isEqualTo(new Old(7));
+    assertThatThrownBy(() -> Wire.decode(Old.class, Wire.encode(New.class, new New(7, "lost"))))
+        .isInstanceOf(WireException.class);
+  }
+
+  @Test
+  void refusesToWriteWhatItCouldNotRead() {
+    Tree deep =
+        Stream.<Tree>iterate(new Leaf(0), tree -> new Fork(tree, null))
+            .skip(Codec.MAX_DEPTH)
+            .findFirst()
+            .orElseThrow();
+    assertThatThrownBy(() -> Wire.encode(Tree.class, deep)).isInstanceOf(SqlException.class);
+    Bytes deepest = Wire.encode(Tree.class, ((Fork) deep).left());
+    assertThat(Wire.encode(Tree.class, Wire.decode(Tree.class, deepest))).isEqualTo(deepest);
+  }
+
+  @Test
+  void damagedBytesGiveOnlyWireExceptions() {
+    byte[] good = Wire.encode(Everything.class, sample(List.of(1, 2))).array();
+    for (int length = 0; length < good.length; length++) {
+      Bytes cut = Bytes.wrap(Arrays.copyOf(good, length));
+      assertThatThrownBy(() -> Wire.decode(Everything.class, cut))
+          .isInstanceOf(WireException.class);
+    }
+    var random = new SplittableRandom(1);
+    int refused = 0;
+    for (int i = 0; i < 20_000; i++) {
+      byte[] damaged = good.clone();
+      damaged[random.nextInt(good.length)] = (byte) random.nextInt();
+      try {
+        Wire.decode(Everything.class, Bytes.wrap(damaged));
+      } catch (WireException e) {
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+}

@@ -1,0 +1,4 @@
+package io.anabranch.net;
+
+/** The authenticated sender of a request or message. */
+public record Peer(NodeId id, NodeKind kind) {}

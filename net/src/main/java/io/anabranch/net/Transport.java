@@ -1,0 +1,53 @@
+package io.anabranch.net;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * How nodes talk. A group names one service on the receiving node, such as a shard's replica.
+ *
+ * <p>Every method is thread-safe and none blocks. Handlers, receivers and the completions of calls
+ * run on a network thread, so they must hand anything slow to a loop or a virtual thread.
+ */
+public interface Transport {
+  /** The largest encoded request, answer or message. A larger one fails with SQLSTATE 54000. */
+  int MAX_MESSAGE_BYTES = 128 << 20;
+
+  /** Answers one class of request. It may throw its failure or return it in the future. */
+  interface Handler<Q, R> {
+    CompletableFuture<R> handle(Peer caller, Q request);
+  }
+
+  /** Stops serving when closed. */
+  interface Registration extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  NodeId self();
+
+  /**
+   * Sends a request, at most once. The future fails with a {@link CallException}, or with the
+   * handler's {@code SqlException}. Requests that one thread sends on one lane arrive in order, but
+   * an earlier one may be lost with its connection while a later one arrives.
+   */
+  <R> CompletableFuture<R> call(NodeId to, int group, Request<R> request, Duration timeout);
+
+  /**
+   * Sends a message, at most once. Messages on one lane keep their order while a connection lasts.
+   * They are dropped when the node is unreachable or its queue is full.
+   */
+  void send(NodeId to, int group, Message message);
+
+  /** Serves a record class to the given kinds of node. Any other kind is refused. */
+  <R, Q extends Request<R>> Registration serve(
+      int group, Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler);
+
+  /**
+   * Receives a record class, or every record of a sealed interface, from the given kinds of node.
+   */
+  <M extends Message> Registration receive(
+      int group, Class<M> type, Set<NodeKind> senders, BiConsumer<Peer, M> receiver);
+}
