@@ -1,0 +1,223 @@
+package io.anabranch.api;
+
+import static io.anabranch.api.Messages.Empty.EMPTY;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP API in Java. Methods throw {@link ApiException}, and fail over between the catalog's
+ * replicas. Commands return once they are durable; {@link #await} and {@link #awaitMerge} follow
+ * them to the end.
+ */
+public final class ApiClient {
+  private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
+
+  /** Work that has started outlives an outage, so those who follow it wait longer. */
+  private static final Duration FOLLOWING_PATIENCE = Duration.ofMinutes(5);
+
+  private final CatalogConnection connection;
+  private final Duration patience;
+
+  /** Connects to any of the servers. Without a TLS context, https uses the JVM's trust store. */
+  public ApiClient(List<URI> servers, String token, @Nullable SSLContext tls) {
+    this(new CatalogConnection(servers, token, tls), DEFAULT_PATIENCE);
+  }
+
+  private ApiClient(CatalogConnection connection, Duration patience) {
+    this.connection = connection;
+    this.patience = patience;
+  }
+
+  /** Returns a client that tries for this long before it reports the catalog unavailable. */
+  public ApiClient withPatience(Duration patience) {
+    return new ApiClient(connection, patience);
+  }
+
+  public ClusterStatus status() {
+    return call(Endpoint.STATUS, "");
+  }
+
+  public Messages.WriteLatency latency() {
+    return call(Endpoint.LATENCY, "");
+  }
+
+  public Messages.DatabaseUrl url(String database) {
+    return call(Endpoint.URL, database);
+  }
+
+  public Messages.SchemaText schema(String database) {
+    return call(Endpoint.SCHEMA, database);
+  }
+
+  public BranchList branches() {
+    return call(Endpoint.BRANCHES, "");
+  }
+
+  public BranchStatus branchStatus(String branch) {
+    return call(Endpoint.BRANCH, branch);
+  }
+
+  public Operation createBranch(String branch, boolean paused, @Nullable Duration expires) {
+    return call(
+        Endpoint.CREATE,
+        branch,
+        new Messages.CreateBranch(paused, expires == null ? null : expires.toSeconds()));
+  }
+
+  public Operation dropBranch(String branch) {
+    return call(Endpoint.DROP, branch);
+  }
+
+  public Operation pauseBranch(String branch) {
+    return call(Endpoint.PAUSE, branch);
+  }
+
+  public Operation resumeBranch(String branch) {
+    return call(Endpoint.RESUME, branch);
+  }
+
+  public Operation resetBranch(String branch) {
+    return call(Endpoint.RESET, branch);
+  }
+
+  public Operation rebaseBranch(String branch) {
+    return call(Endpoint.REBASE, branch);
+  }
+
+  public Misfits misfits(String branch) {
+    return call(Endpoint.MISFITS, branch);
+  }
+
+  public Diff diff(String branch) {
+    return call(Endpoint.DIFF, branch);
+  }
+
+  /** Follows an operation to its end, and throws its problem if it has one. */
+  public Operation await(Operation started, Consumer<Operation> progress) {
+    Operation operation = started;
+    while (!operation.finished()) {
+      progress.accept(operation);
+      operation =
+          connection.send(Endpoint.OPERATION, started.id(), EMPTY, newId(), FOLLOWING_PATIENCE);
+    }
+    if (operation.problem() != null) {
+      throw new ApiException(operation.problem());
+    }
+    return operation;
+  }
+
+  /**
+   * Returns once the branch holds all that production has acknowledged; REFUSED if it is not fed.
+   */
+  public Messages.Waited waitForBranch(String branch) {
+    Messages.Waited waited = call(Endpoint.WAIT, branch, new Messages.WaitFor(null));
+    while (!waited.reached()) {
+      waited =
+          connection.send(
+              Endpoint.WAIT,
+              branch,
+              new Messages.WaitFor(waited.positions()),
+              newId(),
+              FOLLOWING_PATIENCE);
+    }
+    return waited;
+  }
+
+  /** Runs a verification to its end. A difference is in the result, and is not thrown. */
+  public Verification verify(String branch, Consumer<Verification> progress) {
+    String id = newId();
+    Verification verification = connection.send(Endpoint.VERIFY, branch, EMPTY, id, patience);
+    while (!verification.finished()) {
+      progress.accept(verification);
+      verification = connection.send(Endpoint.VERIFY, branch, EMPTY, id, FOLLOWING_PATIENCE);
+    }
+    return verification;
+  }
+
+  public MergeHistory merges() {
+    return call(Endpoint.MERGES, "");
+  }
+
+  public MergeStatus mergeStatus(String branch) {
+    return call(Endpoint.MERGE, branch);
+  }
+
+  public MergeStatus requestMerge(String branch) {
+    return call(Endpoint.MERGE_REQUEST, branch);
+  }
+
+  public MergeStatus approveMerge(String branch, @Nullable Long revision) {
+    return call(Endpoint.MERGE_APPROVE, branch, new Messages.Approve(revision));
+  }
+
+  public MergeStatus applyMerge(String branch, boolean postponeSwap) {
+    return call(Endpoint.MERGE_APPLY, branch, new Messages.Apply(postponeSwap));
+  }
+
+  public MergeStatus swapMerge(String branch) {
+    return call(Endpoint.MERGE_SWAP, branch);
+  }
+
+  public MergeStatus cancelMerge(String branch) {
+    return call(Endpoint.MERGE_CANCEL, branch);
+  }
+
+  /** Follows a merge until it is settled. A blocked or refused one is returned with its problem. */
+  public MergeStatus awaitMerge(String branch, Consumer<MergeStatus> progress) {
+    MergeStatus status = call(Endpoint.MERGE_WAIT, branch);
+    while (!status.settled()) {
+      progress.accept(status);
+      status = connection.send(Endpoint.MERGE_WAIT, branch, EMPTY, newId(), FOLLOWING_PATIENCE);
+    }
+    return status;
+  }
+
+  public Users.User me() {
+    return call(Endpoint.ME, "");
+  }
+
+  public Users users() {
+    return call(Endpoint.USERS, "");
+  }
+
+  public Users.Token addUser(String user, List<Role> roles) {
+    return call(Endpoint.USER_ADD, user, new Messages.Roles(roles));
+  }
+
+  public Users.User setRoles(String user, List<Role> roles) {
+    return call(Endpoint.USER_ROLES, user, new Messages.Roles(roles));
+  }
+
+  public Users.Token replaceToken(String user) {
+    return call(Endpoint.USER_TOKEN, user);
+  }
+
+  public void removeUser(String user) {
+    call(Endpoint.USER_REMOVE, user);
+  }
+
+  public AuditLog audit() {
+    return call(Endpoint.AUDIT, "");
+  }
+
+  private <R> R call(Endpoint<Messages.Empty, R> endpoint, String name) {
+    return call(endpoint, name, EMPTY);
+  }
+
+  private <Q, R> R call(Endpoint<Q, R> endpoint, String name, Q request) {
+    return connection.send(endpoint, name, request, newId(), patience);
+  }
+
+  /** The id need only be unique, and SecureRandom is slow to start. */
+  private static String newId() {
+    var random = ThreadLocalRandom.current();
+    return new UUID(random.nextLong(), System.currentTimeMillis()).toString();
+  }
+}

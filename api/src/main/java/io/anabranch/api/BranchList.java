@@ -1,0 +1,16 @@
+package io.anabranch.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All branches, in order of creation. */
+public record BranchList(List<Entry> branches) {
+  /** One branch. Times are in ISO 8601. */
+  public record Entry(
+      String name,
+      BranchState state,
+      String owner,
+      String createdAt,
+      @Nullable String expiresAt,
+      MergeStatus.@Nullable State merge) {}
+}

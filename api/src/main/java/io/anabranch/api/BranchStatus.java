@@ -1,0 +1,29 @@
+package io.anabranch.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One branch on every shard.
+ *
+ * @param clusterDiskBytes what the mirror and all branches take, counting one replica of each shard
+ */
+public record BranchStatus(
+    String name,
+    BranchState state,
+    long misfitRows,
+    long ownRows,
+    List<Shard> shards,
+    String owner,
+    @Nullable String expiresAt,
+    long clusterDiskBytes) {
+  /** The branch on one shard. The applied position is P. */
+  public record Shard(
+      int shard,
+      long startPosition,
+      long appliedPosition,
+      long productionPosition,
+      long lagMs,
+      long misfitRows,
+      long ownRows) {}
+}

@@ -1,0 +1,111 @@
+package io.anabranch.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to whichever catalog replica answers. It uses HttpURLConnection, which starts no
+ * selector thread and loads no TLS classes for a plain address.
+ */
+final class CatalogConnection {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Longer than the server works on any one request. */
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private final List<URI> servers;
+  private final String token;
+  private final @Nullable SSLContext tls;
+  private final AtomicInteger preferred = new AtomicInteger();
+
+  CatalogConnection(List<URI> servers, String token, @Nullable SSLContext tls) {
+    this.servers = List.copyOf(servers);
+    this.token = token;
+    this.tls = tls;
+  }
+
+  /** Repeats the request, under one id, until a replica answers or the patience is used up. */
+  <Q, R> R send(
+      Endpoint<Q, R> endpoint, String name, Q request, String requestId, Duration patience) {
+    if (name.isEmpty() && endpoint.path().contains("{name}")) {
+      throw new ApiException(Problem.Kind.BAD_REQUEST, "a name cannot be empty");
+    }
+    String path =
+        Endpoint.PREFIX
+            + endpoint.path().replace("{name}", URLEncoder.encode(name, UTF_8).replace("+", "%20"));
+    long deadline = System.nanoTime() + patience.toNanos();
+    while (true) {
+      String failure = "no server is configured";
+      for (int tried = 0; tried < servers.size(); tried++) {
+        URI server = servers.get(Math.floorMod(preferred.get(), servers.size()));
+        try {
+          return exchange(server.resolve(path), endpoint, request, requestId);
+        } catch (SSLHandshakeException e) {
+          throw new ApiException(
+              Problem.Kind.FAILED, "cannot trust " + server + ": " + e.getMessage());
+        } catch (IOException e) {
+          failure = server + ": " + e.getMessage();
+        }
+        preferred.incrementAndGet();
+      }
+      if (System.nanoTime() - deadline >= 0) {
+        throw new ApiException(
+            Problem.Kind.UNAVAILABLE, "the catalog is unavailable (" + failure + ")");
+      }
+      LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+    }
+  }
+
+  private <Q, R> R exchange(URI uri, Endpoint<Q, R> endpoint, Q request, String requestId)
+      throws IOException {
+    var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (tls != null && http instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(tls.getSocketFactory());
+    }
+    http.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
+    http.setReadTimeout((int) READ_TIMEOUT.toMillis());
+    http.setInstanceFollowRedirects(false);
+    http.setRequestMethod(endpoint.method().name());
+    http.setRequestProperty("Authorization", "Bearer " + token);
+    http.setRequestProperty(Endpoint.REQUEST_ID, requestId);
+    if (!(request instanceof Messages.Empty)) {
+      http.setDoOutput(true);
+      http.setRequestProperty("Content-Type", "application/json");
+      try (OutputStream out = http.getOutputStream()) {
+        out.write(Json.write(request).getBytes(UTF_8));
+      }
+    }
+    int status = http.getResponseCode();
+    try (InputStream in =
+        status == HttpURLConnection.HTTP_OK ? http.getInputStream() : http.getErrorStream()) {
+      if (in == null) {
+        throw new IOException("HTTP status " + status);
+      }
+      String body = new String(in.readAllBytes(), UTF_8);
+      if (status == HttpURLConnection.HTTP_OK) {
+        return Json.readAnswer(endpoint.answer(), body);
+      }
+      Problem problem = Json.readAnswer(Problem.class, body);
+      if (problem.kind() == Problem.Kind.UNAVAILABLE) {
+        throw new IOException(problem.message());
+      }
+      throw new ApiException(problem);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.anabranch.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Every node of both clusters and the catalog. */
+public record ClusterStatus(List<Node> nodes) {
+  /** Which cluster a node is in. */
+  public enum Cluster {
+    PRODUCTION,
+    BRANCH,
+    CONTROL
+  }
+
+  /** What a node does. */
+  public enum NodeRole {
+    SHARD,
+    GATEWAY,
+    CATALOG
+  }
+
+  /**
+   * One process.
+   *
+   * @param pid 0 if it does not answer
+   * @param up whether it runs and has caught up
+   * @param problem why it is not up
+   */
+  public record Node(
+      String id,
+      Cluster cluster,
+      NodeRole role,
+      long pid,
+      String dataDir,
+      boolean up,
+      List<Replica> shards,
+      @Nullable String problem) {}
+
+  /** One replica on a node. A catalog node reports the catalog's group as shard 0. */
+  public record Replica(int shard, boolean leader) {}
+}

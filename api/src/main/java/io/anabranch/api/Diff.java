@@ -1,0 +1,25 @@
+package io.anabranch.api;
+
+import java.util.List;
+
+/**
+ * The three-way diff of a branch.
+ *
+ * @param revision counts the branch's edits; an approval may name it
+ */
+public record Diff(
+    List<Change> changes,
+    List<Conflict> conflicts,
+    List<String> warnings,
+    List<TableSides> tables,
+    long revision) {
+  /** One statement that the merge amounts to. */
+  public record Change(String object, String sql) {}
+
+  /** An object that the two sides changed in ways that do not merge. */
+  public record Conflict(
+      String object, String base, String production, String branch, String reason) {}
+
+  /** The DDL of a table that either side changed; empty on a side that lacks it. */
+  public record TableSides(String table, String base, String production, String branch) {}
+}

@@ -1,0 +1,56 @@
+package io.anabranch.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.UncheckedIOException;
+
+/** The API's JSON: names in snake case, enums in lower case, and no field for a null. */
+public final class Json {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
+          .defaultPropertyInclusion(
+              JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
+          .build();
+
+  private Json() {}
+
+  public static String write(Object value) {
+    try {
+      return MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Reads an answer. Fields that a newer server added are skipped. */
+  public static <T> T readAnswer(Class<T> type, String json) throws JsonProcessingException {
+    return MAPPER
+        .readerFor(type)
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .readValue(json);
+  }
+
+  /** Reads a request. An unknown field is an error, so that a misspelt option is never ignored. */
+  public static <T> T readRequest(Class<T> type, String json) {
+    try {
+      T request = MAPPER.readValue(json.isBlank() ? "{}" : json, type);
+      if (request == null) {
+        throw new ApiException(Problem.Kind.BAD_REQUEST, "the request body must be an object");
+      }
+      return request;
+    } catch (JsonProcessingException e) {
+      throw new ApiException(
+          Problem.Kind.BAD_REQUEST, "invalid request body: " + e.getOriginalMessage());
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.anabranch.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The API's small requests and answers. */
+public final class Messages {
+  private Messages() {}
+
+  /** A request or an answer with nothing to say. */
+  public record Empty() {
+    public static final Empty EMPTY = new Empty();
+  }
+
+  /** Creates a branch, which is dropped by itself if it has an expiry. */
+  public record CreateBranch(boolean paused, @Nullable Long expiresInSeconds) {}
+
+  /** Waits for a branch to reach these positions, one a shard, or else production's newest. */
+  public record WaitFor(@Nullable List<Long> positions) {}
+
+  /** If the positions were not reached yet, ask again with them. */
+  public record Waited(boolean reached, List<Long> positions) {}
+
+  /** Approves a merge; with a revision, only if that is the one that was requested. */
+  public record Approve(@Nullable Long revision) {}
+
+  /** Starts a merge, or carries a blocked one on. */
+  public record Apply(boolean postponeSwap) {}
+
+  /** A user's roles. */
+  public record Roles(@Nullable List<Role> roles) {}
+
+  /** Where to connect, with the caller's password for that cluster. */
+  public record DatabaseUrl(String url) {
+    @Override
+    public String toString() {
+      return "DatabaseUrl[...]";
+    }
+  }
+
+  /** A database's schema, as DDL that PostgreSQL loads. */
+  public record SchemaText(long version, String sql) {}
+
+  /** Production's writes in the last second, as the slowest gateway saw them. */
+  public record WriteLatency(long writes, double p50Ms, double p99Ms, double maxMs) {}
+}

@@ -1,0 +1,25 @@
+package io.anabranch.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command on a branch that the catalog carries through, whatever becomes of its caller.
+ *
+ * @param activity what it is doing now, in words
+ * @param problem why it failed, once it is finished
+ */
+public record Operation(
+    String id,
+    String branch,
+    boolean finished,
+    String activity,
+    long done,
+    long total,
+    Unit unit,
+    @Nullable Problem problem) {
+  /** What progress counts. */
+  public enum Unit {
+    BYTES,
+    ROWS
+  }
+}

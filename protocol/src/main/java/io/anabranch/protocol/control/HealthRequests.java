@@ -1,0 +1,30 @@
+package io.anabranch.protocol.control;
+
+import io.anabranch.net.Request;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the catalog asks of other nodes, to report on them. */
+public final class HealthRequests {
+  private HealthRequests() {}
+
+  /** Answered by every node. */
+  public record CheckHealth() implements Request<Health> {}
+
+  /**
+   * One process.
+   *
+   * @param problem why it is not up yet, or null once it has caught up
+   */
+  public record Health(
+      long pid, String dataDir, @Nullable String problem, List<ReplicaHealth> replicas) {}
+
+  /** One Raft replica on the node. The catalog's group is shard 0. */
+  public record ReplicaHealth(int shard, boolean leader) {}
+
+  /** Answered by production's gateways. */
+  public record SampleLatency() implements Request<Latency> {}
+
+  /** The writes that a gateway finished in the last whole second. */
+  public record Latency(long writes, long p50Micros, long p99Micros, long maxMicros) {}
+}

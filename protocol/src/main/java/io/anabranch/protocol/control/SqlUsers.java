@@ -1,0 +1,19 @@
+package io.anabranch.protocol.control;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Who may open SQL sessions on one cluster. The catalog leaves it with every shard of that cluster
+ * as its notice, so that gateways need no catalog. A user has a different password on each cluster.
+ *
+ * @param version rises with each change
+ */
+public record SqlUsers(long version, List<SqlUser> users) {
+  /** A user whose roles allow SQL on this cluster. */
+  public record SqlUser(String name, boolean administrator, ScramVerifier verifier) {}
+
+  public Optional<SqlUser> find(String name) {
+    return users.stream().filter(user -> user.name().equals(name)).findFirst();
+  }
+}
