@@ -26,4 +26,32 @@ public record Column(
       ALWAYS
     }
   }
+
+  public Expr.ColumnRef reference() {
+    return new Expr.ColumnRef(type, id);
+  }
+
+  public Column withName(String newName) {
+    return new Column(id, newName, type, notNull, defaultValue, generated, identity);
+  }
+
+  public Column withType(Type newType) {
+    return new Column(id, name, newType, notNull, defaultValue, generated, identity);
+  }
+
+  public Column withNotNull(boolean required) {
+    return new Column(id, name, type, required, defaultValue, generated, identity);
+  }
+
+  public Column withDefault(@Nullable Expr value) {
+    return new Column(id, name, type, notNull, value, generated, identity);
+  }
+
+  public Column withGenerated(@Nullable Expr value) {
+    return new Column(id, name, type, notNull, defaultValue, value, identity);
+  }
+
+  public Column withIdentity(@Nullable Identity counter) {
+    return new Column(id, name, type, notNull, defaultValue, generated, counter);
+  }
 }

@@ -1,10 +1,25 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import java.util.List;
+import java.util.Optional;
 
 /** What decides a stored row's bytes: its fields in order, and which of them form the key. */
 public record Layout(List<Field> fields, List<ColumnId> key) {
   /** One stored column. */
-  public record Field(ColumnId id, Type type) {}
+  public record Field(ColumnId id, Type type) {
+    public Expr.ColumnRef reference() {
+      return new Expr.ColumnRef(type, id);
+    }
+  }
+
+  public Optional<Field> findField(ColumnId id) {
+    return fields.stream().filter(field -> field.id().equals(id)).findFirst();
+  }
+
+  /** Returns the references to the key's columns. */
+  public List<Expr> keyReferences() {
+    return key.stream().<Expr>map(id -> findField(id).orElseThrow().reference()).toList();
+  }
 }

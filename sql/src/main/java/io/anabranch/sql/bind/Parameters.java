@@ -1,0 +1,54 @@
+package io.anabranch.sql.bind;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types of one statement's parameters: those that the client declared, and those inferred from
+ * their first use.
+ */
+public final class Parameters {
+  private final List<@Nullable Type> types;
+
+  /** Takes an entry for each parameter of the statement, null where its type is to be inferred. */
+  public Parameters(List<@Nullable Type> declared) {
+    this.types = new ArrayList<>(declared);
+  }
+
+  public static Parameters none() {
+    return new Parameters(List.of());
+  }
+
+  /** Returns every parameter's type, once the whole statement is bound. */
+  public List<Type> types() {
+    List<Type> known = new ArrayList<>();
+    for (Type type : types) {
+      if (type == null) {
+        throw new SqlException(
+            SqlState.INDETERMINATE_DATATYPE,
+            "could not determine data type of parameter $" + (known.size() + 1));
+      }
+      known.add(type);
+    }
+    return known;
+  }
+
+  @Nullable Type typeOf(int index) {
+    if (index >= types.size()) {
+      throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
+    }
+    return types.get(index);
+  }
+
+  Expr infer(int index, Type wanted) {
+    Type type = Objects.requireNonNullElse(typeOf(index), Type.of(wanted.kind()));
+    types.set(index, type);
+    return new Expr.Parameter(type, index);
+  }
+}

@@ -1,0 +1,48 @@
+package io.anabranch.sql.bind;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.syntax.Term;
+import org.jspecify.annotations.Nullable;
+
+/** What the names in an expression stand for. */
+public interface Scope {
+  /** A scope with no columns. */
+  Scope EMPTY =
+      name -> {
+        throw undefined(name);
+      };
+
+  /** Resolves a column, or throws. */
+  Expr column(Term.Name name);
+
+  /**
+   * Is asked first about every term and subterm, outermost first, and may bind it: this is the
+   * place for aggregates, GROUP BY expressions and functions of the session. Returns null to leave
+   * the term to the binder.
+   */
+  default @Nullable Expr intercept(Term term, Binder binder) {
+    return null;
+  }
+
+  /** Returns the scope of one table's columns, which may be qualified by the alias. */
+  static Scope of(Table table, String alias) {
+    return name -> {
+      if (name.qualifier() != null && !name.qualifier().equals(alias)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE,
+            "missing FROM-clause entry for table \"" + name.qualifier() + "\"");
+      }
+      return table.findColumn(name.name()).orElseThrow(() -> undefined(name)).reference();
+    };
+  }
+
+  /** Returns the error for a column that does not exist. */
+  static SqlException undefined(Term.Name name) {
+    String shown =
+        name.qualifier() == null ? "\"" + name.name() + "\"" : name.qualifier() + "." + name.name();
+    return new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist");
+  }
+}

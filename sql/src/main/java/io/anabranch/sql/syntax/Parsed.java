@@ -1,0 +1,8 @@
+package io.anabranch.sql.syntax;
+
+/**
+ * A statement and its own text, which parses to the same statement.
+ *
+ * @param parameterCount the highest n of any $n in it
+ */
+public record Parsed(Statement statement, String text, int parameterCount) {}

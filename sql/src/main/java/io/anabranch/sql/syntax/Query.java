@@ -1,0 +1,68 @@
+package io.anabranch.sql.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query. TABLE and VALUES are {@code SELECT * FROM} them. Joins, subqueries and unions are read
+ * for the sake of the system catalogs.
+ */
+public record Query(
+    List<Common> with,
+    boolean distinct,
+    List<Output> outputs,
+    @Nullable Source from,
+    @Nullable Term where,
+    List<Term> groupBy,
+    @Nullable Term having,
+    List<Union> unions,
+    List<SortKey> orderBy,
+    @Nullable Term limit,
+    @Nullable Term offset,
+    @Nullable Locking locking)
+    implements Statement {
+  /**
+   * An item of a select list or of RETURNING.
+   *
+   * @param name the alias, or else the name that PostgreSQL gives such a result
+   */
+  public record Output(Term value, String name) {}
+
+  /** One key of ORDER BY or of an index, with the default place of NULLs filled in. */
+  public record SortKey(Term value, boolean descending, boolean nullsFirst) {}
+
+  /** What a query reads. */
+  public sealed interface Source {}
+
+  /** A table or view. The alias is its own name when none is written. */
+  public record FromTable(RelationName name, String alias) implements Source {}
+
+  /** A function that returns rows. The alias is its own name when none is written. */
+  public record FromFunction(Term.Call call, String alias, List<String> columnAliases)
+      implements Source {}
+
+  /** FOR UPDATE or a weaker lock, by what it does at a row that is locked already. */
+  public enum Locking {
+    WAIT,
+    NOWAIT,
+    SKIP_LOCKED
+  }
+
+  /** One query of WITH. */
+  public record Common(String name, List<String> columns, Query query) {}
+
+  /** A further query, whose rows are added before the first one's ORDER BY and LIMIT apply. */
+  public record Union(boolean all, Query query) {}
+
+  /** A query in FROM. */
+  public record FromQuery(Query query, String alias, List<String> columnAliases)
+      implements Source {}
+
+  /** The rows of VALUES, whose columns are column1, column2 and so on. */
+  public record FromValues(List<List<Term>> rows) implements Source {}
+
+  /** An inner or left join. A comma or CROSS JOIN has neither ON nor USING. */
+  public record Join(
+      Source left, Source right, boolean leftOuter, @Nullable Term on, List<String> using)
+      implements Source {}
+}

@@ -1,0 +1,61 @@
+package io.anabranch.sql.syntax;
+
+import org.jspecify.annotations.Nullable;
+
+/** A statement about the connection or its transaction. */
+public sealed interface SessionStatement extends Statement {
+  /** BEGIN or START TRANSACTION, whichever the tag says. */
+  record Begin(String tag, Modes modes) implements SessionStatement {}
+
+  /** COMMIT or END. */
+  record Commit() implements SessionStatement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback() implements SessionStatement {}
+
+  /** SAVEPOINT. */
+  record Savepoint(String name) implements SessionStatement {}
+
+  /** RELEASE SAVEPOINT. */
+  record Release(String name) implements SessionStatement {}
+
+  /** ROLLBACK TO SAVEPOINT. */
+  record RollbackTo(String name) implements SessionStatement {}
+
+  /** SET TRANSACTION, or with {@code session}, SET SESSION CHARACTERISTICS AS TRANSACTION. */
+  record SetTransaction(Modes modes, boolean session) implements SessionStatement {}
+
+  /**
+   * SET. Names are in lower case, and SET TIME ZONE sets timezone.
+   *
+   * @param value a list is joined by ", "; null for DEFAULT
+   */
+  record SetSetting(String name, @Nullable String value, boolean local)
+      implements SessionStatement {}
+
+  /** RESET of a setting, or of all when there is no name. */
+  record Reset(@Nullable String name) implements SessionStatement {}
+
+  /** SHOW of a setting, or of all when there is no name. */
+  record Show(@Nullable String name) implements SessionStatement {}
+
+  /** DISCARD, followed by ALL, PLANS, SEQUENCES or TEMP. */
+  record Discard(String what) implements SessionStatement {}
+
+  /** DEALLOCATE of a prepared statement, or of all when there is no name. */
+  record Deallocate(@Nullable String name) implements SessionStatement {}
+
+  /** EXPLAIN, without options. */
+  record Explain(Statement statement) implements SessionStatement {}
+
+  /** A transaction's modes; null where not given. */
+  record Modes(@Nullable Isolation isolation, @Nullable Boolean readOnly) {}
+
+  /** The isolation levels that can be asked for. */
+  enum Isolation {
+    READ_UNCOMMITTED,
+    READ_COMMITTED,
+    REPEATABLE_READ,
+    SERIALIZABLE
+  }
+}
