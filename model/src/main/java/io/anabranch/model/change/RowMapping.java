@@ -31,18 +31,18 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
   }
 
   public RowMapping then(RowMapping next) {
-    throw new UnsupportedOperationException();
+    throw io.anabranch.base.SqlException.unsupported("mapping");
   }
 
   public boolean keepsKey() {
-    throw new UnsupportedOperationException();
+    throw io.anabranch.base.SqlException.unsupported("mapping");
   }
 
   public boolean isProjection() {
-    throw new UnsupportedOperationException();
+    throw io.anabranch.base.SqlException.unsupported("mapping");
   }
 
   public Optional<Inverse> inverse(Table before) {
-    throw new UnsupportedOperationException();
+    throw io.anabranch.base.SqlException.unsupported("mapping");
   }
 }

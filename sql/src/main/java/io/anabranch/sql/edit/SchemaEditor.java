@@ -22,4 +22,12 @@ public final class SchemaEditor {
   public static Result apply(Schema schema, List<Ddl> statements, EditContext context) {
     throw SqlException.unsupported("DDL");
   }
+
+  /**
+   * Checks the statements of an open transaction, whose tables may still lack a primary key, and
+   * returns the last one's notices.
+   */
+  public static List<String> checkSoFar(Schema schema, List<Ddl> statements) {
+    throw SqlException.unsupported("DDL");
+  }
 }
