@@ -5,6 +5,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 
 /** Merges a branch's edits with what production has changed since the same base. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class ThreeWayMerge {
   private ThreeWayMerge() {}
 

@@ -31,18 +31,23 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
   }
 
   public RowMapping then(RowMapping next) {
-    throw io.anabranch.base.SqlException.unsupported("mapping");
+    return pending();
   }
 
   public boolean keepsKey() {
-    throw io.anabranch.base.SqlException.unsupported("mapping");
+    return pending();
   }
 
   public boolean isProjection() {
-    throw io.anabranch.base.SqlException.unsupported("mapping");
+    return pending();
   }
 
   public Optional<Inverse> inverse(Table before) {
-    throw io.anabranch.base.SqlException.unsupported("mapping");
+    return pending();
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private static <T> T pending() {
+    throw new UnsupportedOperationException();
   }
 }

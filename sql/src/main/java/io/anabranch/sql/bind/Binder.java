@@ -7,6 +7,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.sql.syntax.Term;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Binder {
   private final Scope scope;
   private final Parameters parameters;

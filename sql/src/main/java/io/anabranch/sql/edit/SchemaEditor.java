@@ -7,6 +7,7 @@ import io.anabranch.sql.syntax.Ddl;
 import java.util.List;
 
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class SchemaEditor {
   private SchemaEditor() {}
 

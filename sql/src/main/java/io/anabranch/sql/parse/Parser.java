@@ -6,6 +6,7 @@ import io.anabranch.sql.syntax.Term;
 import java.util.List;
 
 /** Reads SQL text. What PostgreSQL has and Anabranch lacks is refused with 0A000, by name. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class Parser {
   private Parser() {}
 

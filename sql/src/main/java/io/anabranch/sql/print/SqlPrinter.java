@@ -7,6 +7,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 
 /** Writes schema objects as SQL that both PostgreSQL and Anabranch read. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class SqlPrinter {
   private SqlPrinter() {}
 
