@@ -22,6 +22,9 @@ public interface Database {
   /** Returns a table as the pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);
 
+  /** Returns false while the pending switch cannot name its trees yet. */
+  boolean switchPlanned();
+
   /** Returns whether queries on the table must warn of misfits. */
   boolean hasMisfits(TableId table, StoreReader store);
 

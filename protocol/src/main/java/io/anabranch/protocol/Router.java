@@ -1,0 +1,76 @@
+package io.anabranch.protocol;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Sends requests to the leaders of one cluster's shards. Any thread may use it.
+ *
+ * <p>A frozen or cut-off leader refuses nothing, so while a request is slow the router keeps asking
+ * the other replicas whether one of them leads, and sends the request again as soon as one does.
+ *
+ * <p>A call fails with the handler's {@link SqlException}, with {@link CallException.Refused}, or,
+ * once its patience has run out, with {@link CallException.NotDelivered} if no copy of the request
+ * can have taken effect and {@link CallException.OutcomeUnknown} if one may have.
+ */
+public final class Router {
+  /** Long enough for an election or a restart, and short enough that a dead shard is reported. */
+  public static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private final Scheduler scheduler;
+  private final List<Route> routes = new ArrayList<>();
+
+  /** Takes the replicas of each shard, by shard number. */
+  public Router(Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
+    this.scheduler = scheduler;
+    for (int shard = 0; shard < replicas.size(); shard++) {
+      routes.add(new Route(transport, scheduler, shard, replicas.get(shard)));
+    }
+  }
+
+  public int shardCount() {
+    return routes.size();
+  }
+
+  /** Returns the replica that was last known to lead. */
+  public NodeId leader(int shard) {
+    return routes.get(shard).leader();
+  }
+
+  /** Sends a request that may be repeated, and waits for the answer. */
+  public <R> R ask(int shard, Request<R> request) {
+    return scheduler.await(call(shard, request));
+  }
+
+  /** Sends a request that may be repeated. */
+  public <R> CompletableFuture<R> call(int shard, Request<R> request) {
+    return call(shard, request, PATIENCE);
+  }
+
+  /** Sends a request that may be repeated. The patience must cover any wait that it asks for. */
+  public <R> CompletableFuture<R> call(int shard, Request<R> request, Duration patience) {
+    return callWith(shard, repeated -> request, patience);
+  }
+
+  /** Sends a request that is made for each try, given whether an earlier copy may have arrived. */
+  public <R> CompletableFuture<R> callWith(
+      int shard, Function<Boolean, ? extends Request<R>> request, Duration patience) {
+    return routes.get(shard).call(request, patience);
+  }
+
+  /** Sends a request to every shard. The answers are in shard order. */
+  public <R> CompletableFuture<List<R>> callAll(Request<R> request, Duration patience) {
+    List<CompletableFuture<R>> calls =
+        IntStream.range(0, shardCount()).mapToObj(shard -> call(shard, request, patience)).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(done -> calls.stream().map(CompletableFuture::join).toList());
+  }
+}

@@ -1,0 +1,52 @@
+package io.anabranch.protocol;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.Done;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Request;
+
+/** Small requests about a shard as a whole. Every one may be repeated. */
+public final class ShardRequests {
+  private ShardRequests() {}
+
+  /** Asks any replica whether it leads. */
+  public record Locate() implements Request<Standing> {
+    @Override
+    public Lane lane() {
+      return Lane.CONTROL;
+    }
+  }
+
+  /**
+   * What a replica believes of itself. A deposed leader may not know yet, but its term is lower.
+   */
+  public record Standing(boolean leading, long term) {}
+
+  /** Reads a database's schema, or fails with 3D000. */
+  public record ReadSchema(DatabaseId database) implements Request<Schema> {}
+
+  /** Reads production's newest position, or a branch's P. */
+  public record ReadPosition(DatabaseId database) implements Request<Position> {}
+
+  /** A place in one shard's change log. */
+  public record Position(long value) {}
+
+  /** Takes numbers, none below the floor, that the counter never gives out again. */
+  public record Lease(DatabaseId database, long counterId, long floor, long count)
+      implements Request<Leased> {}
+
+  /** The first of the leased numbers. */
+  public record Leased(long first) {}
+
+  /** A small document that the catalog leaves on shards, so that gateways can do without it. */
+  public record Notice(long version, Bytes content) {
+    public static final Notice NONE = new Notice(0, Bytes.EMPTY);
+  }
+
+  /** Replaces the notice, unless the shard holds one of the same version or a later one. */
+  public record PostNotice(Notice notice) implements Request<Done> {}
+
+  /** Reads the notice. */
+  public record ReadNotice() implements Request<Notice> {}
+}
