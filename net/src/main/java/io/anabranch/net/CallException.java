@@ -5,6 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a call gave no answer. Only {@link OutcomeUnknown} leaves open whether it took effect. */
 public abstract sealed class CallException extends RuntimeException {
+  private volatile boolean endedCall;
+
   private CallException(String message) {
     super(message, null, false, false);
   }
@@ -12,6 +14,15 @@ public abstract sealed class CallException extends RuntimeException {
   @Override
   public String getMessage() {
     return Objects.requireNonNull(super.getMessage());
+  }
+
+  void markEndedCall() {
+    endedCall = true;
+  }
+
+  /** Whether a transport reported this, as opposed to a handler raising it about itself. */
+  boolean endedCall() {
+    return endedCall;
   }
 
   /** No handler ran: the node is unreachable, overloaded or not serving yet. Safe to send again. */

@@ -1,0 +1,59 @@
+package io.anabranch.base;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Objects;
+
+/** Changes to files and folders that survive a loss of power. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  /** Replaces a file atomically. Only its owner can read the new one. */
+  public static void write(Path file, byte[] content) throws IOException {
+    Path draft = Files.createTempFile(parent(file), "." + file.getFileName(), ".draft");
+    Files.write(draft, content);
+    sync(draft);
+    move(draft, file);
+  }
+
+  public static void move(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(parent(to));
+  }
+
+  /** Creates a folder and its parents, open to their owner alone. */
+  public static void createFolder(Path folder) throws IOException {
+    if (Files.isDirectory(folder)) {
+      return;
+    }
+    createFolder(parent(folder));
+    Files.createDirectories(
+        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    sync(parent(folder));
+  }
+
+  /** Syncs a file's content, or a folder's list of names. */
+  public static void sync(Path path) throws IOException {
+    try (var channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Deletes a file or a folder with all in it, if it exists. A crash may undo part of this. */
+  public static void delete(Path path) throws IOException {
+    if (Files.exists(path)) {
+      MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private static Path parent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

@@ -1,0 +1,56 @@
+package io.anabranch.net;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An encoded answer, or the encoded reason why there is none. */
+public record Reply(boolean failed, Bytes body) {
+  private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
+
+  private sealed interface Failure {}
+
+  private record Sql(SqlState state, String message, @Nullable String detail, @Nullable String hint)
+      implements Failure {}
+
+  private record NotDelivered(String reason) implements Failure {}
+
+  private record OutcomeUnknown(String reason) implements Failure {}
+
+  private record NotLeader(@Nullable NodeId hint) implements Failure {}
+
+  private record Refused(String reason) implements Failure {}
+
+  static Reply of(Throwable thrown) {
+    Failure failure =
+        switch (Futures.cause(thrown)) {
+          case SqlException e -> new Sql(e.state(), e.getMessage(), e.detail(), e.hint());
+          // That the handler's own call did nothing says nothing about what the handler did.
+          case CallException e when e.endedCall() -> new OutcomeUnknown(e.getMessage());
+          case CallException.NotDelivered e -> new NotDelivered(e.getMessage());
+          case CallException.OutcomeUnknown e -> new OutcomeUnknown(e.getMessage());
+          case CallException.NotLeader e -> new NotLeader(e.hint());
+          case CallException.Refused e -> new Refused(e.getMessage());
+          case Throwable e -> {
+            LOG.error("A handler failed", e);
+            yield new OutcomeUnknown(e.toString());
+          }
+        };
+    return new Reply(true, Wire.encode(Failure.class, failure));
+  }
+
+  RuntimeException failure() {
+    return switch (Wire.decode(Failure.class, body)) {
+      case Sql e -> new SqlException(e.state, e.message, e.detail, e.hint);
+      case NotDelivered e -> new CallException.NotDelivered(e.reason);
+      case OutcomeUnknown e -> new CallException.OutcomeUnknown(e.reason);
+      case NotLeader e -> new CallException.NotLeader(e.hint);
+      case Refused e -> new CallException.Refused(e.reason);
+    };
+  }
+}

@@ -1,0 +1,21 @@
+package io.anabranch.net;
+
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** The serving half of a transport, which is the same whatever carries the bytes. */
+public abstract class ServingTransport implements Transport {
+  protected final Services services = new Services();
+
+  @Override
+  public final <R, Q extends Request<R>> Registration serve(
+      int group, Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler) {
+    return services.serve(group, type, callers, handler);
+  }
+
+  @Override
+  public final <M extends Message> Registration receive(
+      int group, Class<M> type, Set<NodeKind> senders, BiConsumer<Peer, M> receiver) {
+    return services.receive(group, type, senders, receiver);
+  }
+}

@@ -1,0 +1,59 @@
+package io.anabranch.net.files;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Request;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** How a file travels: as pieces that the receiver asks for, each with a checksum. */
+final class Chunks {
+  /** Small enough that one piece holds a network thread for well under a millisecond. */
+  static final int BYTES = 256 << 10;
+
+  private Chunks() {}
+
+  /** Asks for a piece. A receiver that resumes gives the checksum of what it holds there. */
+  record Read(String id, String file, long offset, int length, @Nullable Integer held)
+      implements Request<Answer> {
+    Read {
+      FileManifest.requirePlainName(file);
+      Objects.checkIndex(length, BYTES + 1);
+    }
+
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  sealed interface Answer {}
+
+  record Data(Bytes bytes, int checksum) implements Answer {}
+
+  /** What the receiver holds is right. */
+  record Same() implements Answer {}
+
+  /** The source no longer has the file. */
+  record Gone() implements Answer {}
+
+  static int checksum(byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  static byte[] read(FileChannel file, long offset, int length) throws IOException {
+    var buffer = ByteBuffer.allocate(length);
+    while (buffer.hasRemaining()) {
+      if (file.read(buffer, offset + buffer.position()) < 0) {
+        throw new java.io.EOFException();
+      }
+    }
+    return buffer.array();
+  }
+}

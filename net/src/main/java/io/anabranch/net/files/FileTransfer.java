@@ -1,0 +1,113 @@
+package io.anabranch.net.files;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Transport;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** Copies folders of files between the nodes of a group: checksummed, resumable and synced. */
+public final class FileTransfer {
+  /** Why files are served. Each purpose has its own folders and its own readers. */
+  public enum Purpose {
+    SNAPSHOT(1 << 20),
+    SEED(2 << 20);
+
+    private final int groupOffset;
+
+    Purpose(int groupOffset) {
+      this.groupOffset = groupOffset;
+    }
+  }
+
+  /** Every source says that it does not hold the manifest's files. Trying again may not help. */
+  public static final class SourceGoneException extends RuntimeException {
+    SourceGoneException(String id) {
+      super("no source holds " + id);
+    }
+  }
+
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final int group;
+
+  public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.group = purpose.groupOffset + group;
+  }
+
+  /**
+   * Lets the given kinds of node read folders.
+   *
+   * @param folders finds the folder of a manifest's id, which a peer chose. It is asked for every
+   *     piece, on a pool thread, so it can renew a lease.
+   */
+  public Transport.Registration serve(
+      Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
+    return transport.serve(
+        group,
+        Chunks.Read.class,
+        readers,
+        (_, read) ->
+            scheduler.offload(() ->
+                folders
+                    .apply(read.id())
+                    .map(folder -> read(folder, read))
+                    .orElseGet(Chunks.Gone::new)));
+  }
+
+  /**
+   * Copies a manifest's files, from whichever source has them, into a folder that appears only when
+   * it is whole and synced; if it exists, there is nothing to do. Until then the work lies in
+   * {@link #partial}, where a later fetch of the same manifest resumes it.
+   *
+   * <p>The future fails with {@link SourceGoneException}, with a {@link CallException} when no
+   * source answers, or with an UncheckedIOException. Cancelling it stops the copy within a few
+   * pieces.
+   *
+   * @param progress hears the bytes held so far. It may wait by the scheduler, to slow the copy.
+   */
+  public CompletableFuture<Void> fetch(
+      List<NodeId> sources, FileManifest manifest, Path folder, LongConsumer progress) {
+    return new FolderFetch(
+            new ChunkSource(transport, scheduler, group, sources),
+            scheduler,
+            manifest,
+            folder,
+            progress)
+        .start();
+  }
+
+  /** Returns where an unfinished fetch keeps its files. A caller that gives up deletes it. */
+  public static Path partial(Path folder) {
+    return folder.resolveSibling(folder.getFileName() + ".partial");
+  }
+
+  private static Chunks.Answer read(Path folder, Chunks.Read read) {
+    try (var file = FileChannel.open(folder.resolve(read.file()))) {
+      byte[] bytes = Chunks.read(file, read.offset(), read.length());
+      int checksum = Chunks.checksum(bytes);
+      return Objects.equals(read.held(), checksum)
+          ? new Chunks.Same()
+          : new Chunks.Data(Bytes.wrap(bytes), checksum);
+    } catch (NoSuchFileException | EOFException e) {
+      return new Chunks.Gone();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.anabranch.net.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.memory.MemoryNetwork;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileTransferTest {
+  private static final NodeId SOURCE = new NodeId("source");
+  private final Scheduler scheduler = new SystemScheduler();
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final AtomicInteger piecesLeft = new AtomicInteger(Integer.MAX_VALUE);
+  private final FileTransfer receiver = transfer(new NodeId("receiver"), NodeKind.BRANCH_SHARD);
+  @TempDir Path original;
+  @TempDir Path parent;
+
+  private FileTransfer transfer(NodeId id, NodeKind kind) {
+    return new FileTransfer(network.join(id, kind), scheduler, FileTransfer.Purpose.SEED, 0);
+  }
+
+  @BeforeEach
+  void serve() throws IOException {
+    write("empty", 0, 1);
+    write("small", 10, 2);
+    write("large", 40 * Chunks.BYTES + 7, 3);
+    transfer(SOURCE, NodeKind.PRODUCTION_SHARD)
+        .serve(
+            Set.of(NodeKind.BRANCH_SHARD),
+            _ -> Optional.of(original).filter(_ -> piecesLeft.getAndDecrement() > 0));
+  }
+
+  @AfterEach
+  void close() {
+    network.close();
+  }
+
+  private void write(String name, int length, int seed) throws IOException {
+    var bytes = new byte[length];
+    new SplittableRandom(seed).nextBytes(bytes);
+    Files.write(original.resolve(name), bytes);
+  }
+
+  private void fetch(String id, NodeId... sources) {
+    scheduler.await(
+        receiver.fetch(
+            List.of(sources), FileManifest.of(id, original), parent.resolve("copy"), _ -> {}));
+  }
+
+  private void fetchPart() {
+    piecesLeft.set(30);
+    assertThatThrownBy(() -> fetch("a", SOURCE))
+        .isInstanceOf(FileTransfer.SourceGoneException.class);
+    assertThat(parent.resolve("copy")).doesNotExist();
+    piecesLeft.set(Integer.MAX_VALUE);
+  }
+
+  private void assertCopied() {
+    for (String name : List.of("empty", "small", "large")) {
+      assertThat(parent.resolve("copy").resolve(name))
+          .hasSameBinaryContentAs(original.resolve(name));
+    }
+    assertThat(FileTransfer.partial(parent.resolve("copy"))).doesNotExist();
+  }
+
+  @Test
+  void movesOnFromADeadSource() {
+    fetch("a", new NodeId("dead"), SOURCE);
+    assertCopied();
+  }
+
+  @Test
+  void resumesAndRepairsWhatACrashDamaged() throws IOException {
+    fetchPart();
+    Path draft = parent.resolve("copy.partial/pieces/large");
+    byte[] held = Files.readAllBytes(draft);
+    held[Chunks.BYTES + 1] ^= 1;
+    Files.write(draft, held);
+    fetch("a", SOURCE);
+    assertCopied();
+  }
+
+  @Test
+  void keepsNothingOfAnotherManifest() throws IOException {
+    fetchPart();
+    write("small", 10, 4);
+    fetch("b", SOURCE);
+    assertCopied();
+  }
+
+  @Test
+  void refusesOtherKindsOfNode() {
+    var copy =
+        transfer(new NodeId("gateway"), NodeKind.BRANCH_GATEWAY)
+            .fetch(
+                List.of(SOURCE), FileManifest.of("a", original), parent.resolve("copy"), _ -> {});
+    assertThatThrownBy(() -> scheduler.await(copy)).isInstanceOf(CallException.Refused.class);
+  }
+
+  @Test
+  void namesCannotLeaveTheFolder() {
+    assertThatThrownBy(() -> new Chunks.Read("a", "../key", 0, 1, null))
+        .hasMessageContaining("not a file name");
+  }
+}
