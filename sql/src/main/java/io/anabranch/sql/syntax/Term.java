@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import io.anabranch.base.SqlException;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -94,7 +95,7 @@ public sealed interface Term {
 
   /**
    * A function or aggregate call, without any pg_catalog prefix. Keyword forms are calls too:
-   * current_timestamp, current_user, coalesce, extract('year', x), substring, position as strpos,
+   * current_timestamp, current_user, coalesce, extract('year', x), substring, position(text, part),
    * trim as btrim, AT TIME ZONE as timezone(zone, x).
    *
    * @param star whether it is {@code f(*)}, which has no arguments
@@ -160,10 +161,22 @@ public sealed interface Term {
   }
 
   /** A call with OVER. */
-  record Window(Call call, List<Term> partitionBy, List<Query.SortKey> orderBy) implements Term {}
+  record Window(Call call, List<Term> partitionBy, List<Query.SortKey> orderBy) implements Term {
+    @Override
+    public List<Term> children() {
+      return List.of(call);
+    }
+  }
 
   /** {@code value COLLATE name}. */
   record Collate(Term value, String collation) implements Term {
+    /** Refuses a collation that does not sort by bytes, as all text here does. */
+    public static void requireByteOrder(String collation) {
+      if (!List.of("C", "POSIX", "default", "ucs_basic").contains(collation)) {
+        throw SqlException.unsupported("the collation " + collation);
+      }
+    }
+
     @Override
     public List<Term> children() {
       return List.of(value);

@@ -1,0 +1,197 @@
+package io.anabranch.sql.parse;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Column;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one column's definition, or one constraint of a table. */
+final class ColumnParser {
+  private static final Map<String, String> SERIAL_TYPES =
+      Map.of(
+          "smallserial",
+          "int2",
+          "serial2",
+          "int2",
+          "serial",
+          "int4",
+          "serial4",
+          "int4",
+          "bigserial",
+          "int8",
+          "serial8",
+          "int8");
+
+  private final Tokens in;
+  private final TermParser terms;
+  private final List<Ddl.Constraint> constraints;
+  private @Nullable Boolean notNull;
+  private @Nullable Term defaultValue;
+  private @Nullable Term generated;
+  private Column.@Nullable Identity identity;
+
+  /** Makes a parser that adds the constraints it reads to the list. */
+  ColumnParser(Tokens in, List<Ddl.Constraint> constraints) {
+    this.in = in;
+    this.terms = new TermParser(in);
+    this.constraints = constraints;
+  }
+
+  boolean atTableConstraint() {
+    return in.atAny("constraint", "primary", "unique", "check", "foreign")
+        || in.at("exclude", "(")
+        || in.at("exclude", "using");
+  }
+
+  Ddl.Constraint tableConstraint() {
+    String name = in.accept("constraint") ? in.name() : null;
+    return constraint(
+        name,
+        () -> {
+          in.refuse("USING INDEX");
+          return in.parenthesizedList(in::name);
+        });
+  }
+
+  Ddl.ColumnDefinition column() {
+    String name = in.name();
+    TypeName type = new TypeParser(in).type();
+    String counted = SERIAL_TYPES.get(type.name());
+    if (counted != null) {
+      type = new TypeName(counted, type.modifiers(), type.array());
+      setIdentity(new Column.Identity(Column.Identity.Kind.SERIAL, 1, 1), name);
+    }
+    while (in.at(Token.Kind.WORD) && !in.at("using")) {
+      attribute(name);
+    }
+    return new Ddl.ColumnDefinition(
+        name, type, Boolean.TRUE.equals(notNull), defaultValue, generated, identity);
+  }
+
+  /** Reads COLLATE, if it is there and asks for the order by bytes that all text has. */
+  static void skipByteCollation(Tokens in) {
+    if (in.accept("collate")) {
+      Term.Collate.requireByteOrder(in.relation().name());
+    }
+  }
+
+  private void attribute(String column) {
+    in.refuse("COMPRESSION", "STORAGE");
+    String name = in.accept("constraint") ? in.name() : null;
+    if (in.at("collate")) {
+      skipByteCollation(in);
+    } else if (in.accept("not", "null")) {
+      setNotNull(true, column);
+    } else if (in.accept("null")) {
+      setNotNull(false, column);
+    } else if (in.accept("default")) {
+      requireNoValueYet(column);
+      defaultValue = terms.operand();
+    } else if (in.accept("generated")) {
+      generated(column);
+    } else {
+      constraints.add(constraint(name, () -> List.of(column)));
+    }
+  }
+
+  private Ddl.Constraint constraint(@Nullable String name, Supplier<List<String>> columns) {
+    in.refuse("FOREIGN KEY", "REFERENCES", "EXCLUDE", "UNIQUE NULLS NOT DISTINCT");
+    Ddl.Constraint constraint;
+    if (in.accept("primary", "key")) {
+      constraint = new Ddl.PrimaryKey(name, columns.get());
+    } else if (in.accept("unique")) {
+      in.accept("nulls", "distinct");
+      constraint = new Ddl.Unique(name, columns.get());
+    } else {
+      in.expect("check");
+      constraint = new Ddl.CheckCondition(name, in.parenthesized(terms::term));
+    }
+    in.accept("not", "deferrable");
+    in.accept("initially", "immediate");
+    in.refuse(
+        "DEFERRABLE",
+        "INITIALLY DEFERRED",
+        "NOT VALID",
+        "NO INHERIT",
+        "INCLUDE",
+        "WITH",
+        "USING INDEX");
+    return constraint;
+  }
+
+  private void generated(String column) {
+    boolean always = in.accept("always");
+    if (!always) {
+      in.expect("by", "default");
+    }
+    in.expect("as");
+    if (in.accept("identity")) {
+      setIdentity(
+          counter(always ? Column.Identity.Kind.ALWAYS : Column.Identity.Kind.BY_DEFAULT), column);
+      return;
+    }
+    in.require(always);
+    requireNoValueYet(column);
+    generated = in.parenthesized(terms::term);
+    in.refuse("VIRTUAL");
+    in.expect("stored");
+  }
+
+  private Column.Identity counter(Column.Identity.Kind kind) {
+    long start = 1;
+    long increment = 1;
+    if (in.accept("(")) {
+      do {
+        in.refuse(
+            "MINVALUE", "MAXVALUE", "CYCLE", "CACHE", "SEQUENCE NAME", "OWNED BY", "RESTART", "AS");
+        if (in.accept("start")) {
+          in.accept("with");
+          start = in.integer();
+        } else if (in.accept("increment")) {
+          in.accept("by");
+          increment = in.integer();
+        } else {
+          in.expect("no");
+          in.require(in.acceptAny("minvalue", "maxvalue", "cycle"));
+        }
+      } while (!in.accept(")"));
+    }
+    if (increment < 0) {
+      throw SqlException.unsupported("an identity that counts down");
+    }
+    if (increment == 0 || start < 1) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "START and INCREMENT must be at least 1");
+    }
+    return new Column.Identity(kind, start, increment);
+  }
+
+  private void setIdentity(Column.Identity counter, String column) {
+    requireNoValueYet(column);
+    setNotNull(true, column);
+    identity = counter;
+  }
+
+  private void setNotNull(boolean required, String column) {
+    if (notNull != null && notNull != required) {
+      throw Tokens.syntaxError(
+          "conflicting NULL/NOT NULL declarations for column \"" + column + "\"");
+    }
+    notNull = required;
+  }
+
+  private void requireNoValueYet(String column) {
+    if (defaultValue != null || generated != null || identity != null) {
+      throw Tokens.syntaxError(
+          "more than one default, identity or generation expression specified for column \""
+              + column
+              + "\"");
+    }
+  }
+}

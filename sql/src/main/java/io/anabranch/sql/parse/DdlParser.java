@@ -1,0 +1,249 @@
+package io.anabranch.sql.parse;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.TableAction;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Reads CREATE, ALTER and DROP, each after its first word. */
+final class DdlParser {
+  private final Tokens in;
+  private final TermParser terms;
+
+  DdlParser(Tokens in) {
+    this.in = in;
+    this.terms = new TermParser(in);
+  }
+
+  Ddl create() {
+    if (in.accept("table")) {
+      return createTable();
+    }
+    boolean unique = in.accept("unique");
+    if (in.accept("index")) {
+      return createIndex(unique);
+    }
+    in.require(!unique);
+    throw unsupportedObject("CREATE");
+  }
+
+  Ddl drop() {
+    Ddl drop;
+    if (in.accept("table")) {
+      boolean ifExists = ifExists();
+      drop = new Ddl.DropTable(in.list(in::relation), ifExists);
+    } else if (in.accept("index")) {
+      boolean concurrently = in.accept("concurrently");
+      boolean ifExists = ifExists();
+      drop = new Ddl.DropIndex(in.list(in::relation), ifExists, concurrently);
+    } else {
+      throw unsupportedObject("DROP");
+    }
+    // Nothing can depend on a table or an index, so these two mean the same.
+    in.acceptAny("cascade", "restrict");
+    return drop;
+  }
+
+  Ddl alter() {
+    if (in.accept("index")) {
+      boolean ifExists = ifExists();
+      RelationName name = in.relation();
+      if (!in.accept("rename", "to")) {
+        throw unsupportedObject("ALTER INDEX ...");
+      }
+      return new Ddl.RenameIndex(name, ifExists, in.name());
+    }
+    if (!in.accept("table")) {
+      throw unsupportedObject("ALTER");
+    }
+    boolean ifExists = ifExists();
+    in.accept("only");
+    RelationName name = in.relation();
+    return new Ddl.AlterTable(
+        name, ifExists, in.accept("rename") ? List.of(rename()) : in.list(this::action));
+  }
+
+  private Ddl createTable() {
+    boolean ifNotExists = ifNotExists();
+    RelationName name = in.relation();
+    if (in.atAny("as", "of", "partition")) {
+      throw unsupportedObject("CREATE TABLE ...");
+    }
+    List<Ddl.ColumnDefinition> columns = new ArrayList<>();
+    List<Ddl.Constraint> constraints = new ArrayList<>();
+    in.expect("(");
+    while (!in.accept(")")) {
+      in.require((columns.isEmpty() && constraints.isEmpty()) || in.accept(","));
+      in.refuse("LIKE");
+      ColumnParser element = new ColumnParser(in, constraints);
+      if (element.atTableConstraint()) {
+        constraints.add(element.tableConstraint());
+      } else {
+        columns.add(element.column());
+      }
+    }
+    String shardKey = in.accept("with") ? in.parenthesizedList(this::shardKey).getLast() : null;
+    in.refuse("INHERITS", "PARTITION BY", "USING", "WITHOUT OIDS", "ON COMMIT", "TABLESPACE");
+    return new Ddl.CreateTable(
+        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), shardKey);
+  }
+
+  private String shardKey() {
+    String option = in.label();
+    if (!option.equals("shard_key")) {
+      throw SqlException.unsupported("the storage parameter " + option);
+    }
+    in.expect("=");
+    return in.at(Token.Kind.STRING) ? in.string() : in.name();
+  }
+
+  private Ddl createIndex(boolean unique) {
+    boolean concurrently = in.accept("concurrently");
+    boolean ifNotExists = ifNotExists();
+    String name = ifNotExists || !in.at("on") ? in.name() : null;
+    in.expect("on");
+    in.accept("only");
+    RelationName table = in.relation();
+    if (in.accept("using") && !in.accept("btree")) {
+      throw SqlException.unsupported("the index method " + in.label());
+    }
+    List<Query.SortKey> parts = in.parenthesizedList(this::indexPart);
+    in.accept("nulls", "distinct");
+    in.refuse("INCLUDE", "NULLS NOT DISTINCT", "WITH", "TABLESPACE");
+    return new Ddl.CreateIndex(
+        name, ifNotExists, unique, concurrently, table, parts, terms.termAfter("where"));
+  }
+
+  private Query.SortKey indexPart() {
+    boolean call = in.peek(1).is("(") || in.peek(1).is(".");
+    Term value =
+        in.at("(") || call
+            ? new PrimaryParser(in, terms).primary()
+            : new Term.Name(null, in.name());
+    TermParser.checkDepth(value);
+    ColumnParser.skipByteCollation(in);
+    if (in.peek().isName() && !in.at("nulls")) {
+      throw SqlException.unsupported("the operator class " + in.name());
+    }
+    return new QueryParser(in).sortKey(value);
+  }
+
+  private TableAction rename() {
+    if (in.accept("to")) {
+      return new TableAction.RenameTable(in.name());
+    }
+    boolean constraint = !in.accept("column") && in.accept("constraint");
+    String name = in.name();
+    in.expect("to");
+    return constraint
+        ? new TableAction.RenameConstraint(name, in.name())
+        : new TableAction.RenameColumn(name, in.name());
+  }
+
+  private TableAction action() {
+    if (in.accept("add")) {
+      return add();
+    }
+    if (in.accept("drop")) {
+      return dropPart();
+    }
+    if (in.accept("alter")) {
+      in.refuse("CONSTRAINT");
+      in.accept("column");
+      return alterColumn(in.name());
+    }
+    in.require(
+        in.atAny(
+            "owner",
+            "set",
+            "reset",
+            "validate",
+            "enable",
+            "disable",
+            "force",
+            "no",
+            "cluster",
+            "inherit",
+            "of",
+            "not",
+            "replica",
+            "attach",
+            "detach"));
+    throw unsupportedObject("ALTER TABLE ...");
+  }
+
+  private TableAction add() {
+    List<Ddl.Constraint> constraints = new ArrayList<>();
+    ColumnParser element = new ColumnParser(in, constraints);
+    if (element.atTableConstraint()) {
+      return new TableAction.AddConstraint(element.tableConstraint());
+    }
+    in.accept("column");
+    boolean ifNotExists = ifNotExists();
+    return new TableAction.AddColumn(
+        element.column(), ifNotExists, List.copyOf(constraints), terms.termAfter("using"));
+  }
+
+  private TableAction dropPart() {
+    boolean constraint = !in.accept("column") && in.accept("constraint");
+    boolean ifExists = ifExists();
+    String name = in.name();
+    boolean cascade = !in.accept("restrict") && in.accept("cascade");
+    return constraint
+        ? new TableAction.DropConstraint(name, ifExists)
+        : new TableAction.DropColumn(name, ifExists, cascade);
+  }
+
+  private TableAction alterColumn(String column) {
+    if (in.accept("type") || in.accept("set", "data", "type")) {
+      TypeName type = new TypeParser(in).type();
+      ColumnParser.skipByteCollation(in);
+      return new TableAction.SetType(column, type, terms.termAfter("using"));
+    }
+    if (in.accept("set", "not", "null")) {
+      return new TableAction.SetNotNull(column, true);
+    }
+    if (in.accept("drop", "not", "null")) {
+      return new TableAction.SetNotNull(column, false);
+    }
+    if (in.accept("set", "default")) {
+      return new TableAction.SetDefault(column, terms.term());
+    }
+    if (in.accept("drop", "default")) {
+      return new TableAction.SetDefault(column, null);
+    }
+    if (in.accept("drop", "expression")) {
+      return new TableAction.DropExpression(column, ifExists());
+    }
+    if (in.accept("drop", "identity")) {
+      return new TableAction.DropIdentity(column, ifExists());
+    }
+    in.refuse("ADD GENERATED", "SET GENERATED", "SET STATISTICS", "SET STORAGE", "SET COMPRESSION");
+    in.require(in.atAny("set", "reset", "restart"));
+    throw unsupportedObject("ALTER COLUMN ...");
+  }
+
+  private boolean ifExists() {
+    return in.accept("if", "exists");
+  }
+
+  private boolean ifNotExists() {
+    return in.accept("if", "not", "exists");
+  }
+
+  /** Names a construct by the words read so far and the word that tells it apart. */
+  private SqlException unsupportedObject(String start) {
+    in.accept("or", "replace");
+    in.require(in.at(Token.Kind.WORD));
+    boolean twoWords =
+        in.atAny("materialized", "temp", "temporary", "unlogged", "foreign", "validate", "owner");
+    String words = twoWords ? in.label() + " " + in.label() : in.label();
+    return SqlException.unsupported(start + " " + words.toUpperCase(Locale.ROOT));
+  }
+}

@@ -1,0 +1,275 @@
+package io.anabranch.sql.parse;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Query.Common;
+import io.anabranch.sql.syntax.Query.FromFunction;
+import io.anabranch.sql.syntax.Query.FromQuery;
+import io.anabranch.sql.syntax.Query.FromTable;
+import io.anabranch.sql.syntax.Query.FromValues;
+import io.anabranch.sql.syntax.Query.Join;
+import io.anabranch.sql.syntax.Query.Locking;
+import io.anabranch.sql.syntax.Query.Output;
+import io.anabranch.sql.syntax.Query.SortKey;
+import io.anabranch.sql.syntax.Query.Source;
+import io.anabranch.sql.syntax.Query.Union;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Term;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads queries, and the clauses that they share with other statements. */
+final class QueryParser {
+  private final Tokens in;
+  private final TermParser terms;
+
+  QueryParser(Tokens in) {
+    this.in = in;
+    this.terms = new TermParser(in);
+  }
+
+  static boolean isNext(Tokens in) {
+    return in.atAny("select", "with", "table") || in.at("values", "(");
+  }
+
+  Query query() {
+    return in.nested(this::whole);
+  }
+
+  private Query whole() {
+    List<Common> with = in.accept("with") ? in.list(this::common) : List.of();
+    Query first = simple();
+    List<Union> unions = new ArrayList<>();
+    while (in.accept("union")) {
+      unions.add(new Union(!in.accept("distinct") && in.accept("all"), simple()));
+    }
+    in.refuse("INTERSECT", "EXCEPT");
+    List<SortKey> orderBy = orderBy();
+    Locking locking = locking();
+    Term offset = offset();
+    Term limit = limit();
+    return new Query(
+        with,
+        first.distinct(),
+        first.outputs(),
+        first.from(),
+        first.where(),
+        first.groupBy(),
+        first.having(),
+        List.copyOf(unions),
+        orderBy,
+        limit,
+        offset == null ? offset() : offset,
+        locking == null ? locking() : locking);
+  }
+
+  private Common common() {
+    in.refuse("RECURSIVE");
+    String name = in.name();
+    List<String> columns = in.optionalNames();
+    in.expect("as");
+    if (!in.accept("materialized")) {
+      in.accept("not", "materialized");
+    }
+    return new Common(name, columns, in.parenthesized(this::query));
+  }
+
+  /** Reads a query up to its HAVING. */
+  private Query simple() {
+    if (in.atAny("insert", "update", "delete")) {
+      throw SqlException.unsupported("a write in or after WITH");
+    }
+    if (in.at("(")) {
+      return allOf(new FromQuery(in.parenthesized(this::query), "", List.of()));
+    }
+    if (in.accept("values")) {
+      return allOf(new FromValues(rows()));
+    }
+    if (in.accept("table")) {
+      RelationName name = in.relation();
+      return allOf(new FromTable(name, name.name()));
+    }
+    in.expect("select");
+    in.refuse("DISTINCT ON");
+    boolean distinct = !in.accept("all") && in.accept("distinct");
+    if (in.at("from") || in.atStatementEnd()) {
+      throw SqlException.unsupported("an empty select list");
+    }
+    List<Output> outputs = in.list(this::output);
+    if (in.at("into")) {
+      throw SqlException.unsupported("SELECT INTO");
+    }
+    Source from = in.accept("from") ? sources() : null;
+    Term where = terms.termAfter("where");
+    List<Term> groupBy = in.accept("group", "by") ? in.list(this::group) : List.of();
+    Term having = terms.termAfter("having");
+    in.refuse("WINDOW");
+    return new Query(
+        List.of(), distinct, outputs, from, where, groupBy, having, List.of(), List.of(), null,
+        null, null);
+  }
+
+  private static Query allOf(Source source) {
+    return new Query(
+        List.of(),
+        false,
+        List.of(new Output(new Term.Star(null), "*")),
+        source,
+        null,
+        List.of(),
+        null,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        null);
+  }
+
+  /** Reads the rows after VALUES. */
+  List<List<Term>> rows() {
+    List<List<Term>> rows = in.list(() -> in.parenthesizedList(terms::term));
+    if (rows.stream().anyMatch(row -> row.size() != rows.getFirst().size())) {
+      throw Tokens.syntaxError("VALUES lists must all be the same length");
+    }
+    return rows;
+  }
+
+  Output output() {
+    if (in.accept("*")) {
+      return new Output(new Term.Star(null), "*");
+    }
+    Term value = terms.term();
+    if (in.accept("as")) {
+      return new Output(value, in.label());
+    }
+    return new Output(value, in.peek().isName() ? in.name() : OutputNames.of(value));
+  }
+
+  private Term group() {
+    if (in.peek(1).is("(")) {
+      in.refuse("ROLLUP", "CUBE");
+    }
+    in.refuse("GROUPING SETS");
+    return terms.term();
+  }
+
+  List<SortKey> orderBy() {
+    return in.accept("order", "by") ? in.list(() -> sortKey(terms.term())) : List.of();
+  }
+
+  /** Reads the direction that follows a key. */
+  SortKey sortKey(Term value) {
+    if (in.at("using")) {
+      throw SqlException.unsupported("ORDER BY ... USING");
+    }
+    boolean descending = !in.accept("asc") && in.accept("desc");
+    boolean nullsFirst = in.accept("nulls", "first") || (!in.accept("nulls", "last") && descending);
+    return new SortKey(value, descending, nullsFirst);
+  }
+
+  private @Nullable Term limit() {
+    if (in.accept("limit")) {
+      return in.accept("all") ? null : terms.term();
+    }
+    if (!in.accept("fetch")) {
+      return null;
+    }
+    in.require(in.acceptAny("first", "next"));
+    Term count = in.atAny("row", "rows") ? new Term.Numeral("1") : terms.operand();
+    in.require(in.acceptAny("row", "rows"));
+    in.refuse("WITH TIES");
+    in.expect("only");
+    return count;
+  }
+
+  private @Nullable Term offset() {
+    Term offset = terms.termAfter("offset");
+    if (offset != null) {
+      in.acceptAny("row", "rows");
+    }
+    return offset;
+  }
+
+  private @Nullable Locking locking() {
+    if (!in.accept("for")) {
+      return null;
+    }
+    in.require(
+        in.acceptAny("update", "share")
+            || in.accept("no", "key", "update")
+            || in.accept("key", "share"));
+    // A query that can lock reads one table, so OF can only name that one.
+    if (in.accept("of")) {
+      in.name();
+    }
+    if (in.accept("nowait")) {
+      return Locking.NOWAIT;
+    }
+    return in.accept("skip", "locked") ? Locking.SKIP_LOCKED : Locking.WAIT;
+  }
+
+  private Source sources() {
+    return crossedWith(joinedWith(source()));
+  }
+
+  private Source crossedWith(Source left) {
+    return in.accept(",")
+        ? in.nested(() -> crossedWith(new Join(left, joinedWith(source()), false, null, List.of())))
+        : left;
+  }
+
+  private Source joinedWith(Source left) {
+    in.refuse("NATURAL", "RIGHT JOIN", "RIGHT OUTER JOIN", "FULL JOIN", "FULL OUTER JOIN");
+    return in.atAny("join", "inner", "left", "cross")
+        ? in.nested(() -> joinedWith(join(left)))
+        : left;
+  }
+
+  private Source join(Source left) {
+    if (in.accept("cross", "join")) {
+      return new Join(left, source(), false, null, List.of());
+    }
+    boolean outer = in.accept("left");
+    in.accept(outer ? "outer" : "inner");
+    in.expect("join");
+    Source right = source();
+    if (in.accept("using")) {
+      return new Join(left, right, outer, null, in.parenthesizedList(in::name));
+    }
+    in.expect("on");
+    return new Join(left, right, outer, terms.term(), List.of());
+  }
+
+  private Source source() {
+    in.refuse("LATERAL");
+    if (in.at("(")) {
+      Source inside =
+          in.parenthesized(
+              () -> isNext(in) ? new FromQuery(query(), "", List.of()) : joinedWith(source()));
+      return inside instanceof FromQuery query
+          ? new FromQuery(query.query(), alias(query.alias()), in.optionalNames())
+          : inside;
+    }
+    in.accept("only");
+    RelationName name = in.relation();
+    if (in.at("(")) {
+      if (!(new CallParser(in, terms).call(name.name()) instanceof Term.Call call)) {
+        throw Tokens.syntaxError("window functions are not allowed in FROM");
+      }
+      TermParser.checkDepth(call);
+      in.refuse("WITH ORDINALITY");
+      return new FromFunction(call, alias(name.name()), in.optionalNames());
+    }
+    FromTable table = new FromTable(name, alias(name.name()));
+    in.refuse("TABLESAMPLE");
+    if (in.at("(")) {
+      throw SqlException.unsupported("renaming a table's columns in FROM");
+    }
+    return table;
+  }
+
+  String alias(String otherwise) {
+    return in.accept("as") || in.peek().isName() ? in.name() : otherwise;
+  }
+}
