@@ -1,0 +1,53 @@
+package io.anabranch.net.tcp;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.net.tls.Identity;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Where each node listens. A node that replaced another announces its address, and from then on the
+ * older generation is refused.
+ */
+public final class AddressBook {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressBook.class);
+
+  /** One generation of a node, and its address. */
+  public record Entry(String host, int port, int generation) {
+    InetSocketAddress resolve() {
+      return new InetSocketAddress(host, port);
+    }
+  }
+
+  private final Map<NodeId, Entry> entries;
+  private final Consumer<Map<NodeId, Entry>> changes;
+
+  /** The listener hears the whole book after each change, on a network thread. */
+  public AddressBook(Map<NodeId, Entry> entries, Consumer<Map<NodeId, Entry>> changes) {
+    this.entries = new ConcurrentHashMap<>(entries);
+    this.changes = changes;
+  }
+
+  public Optional<Entry> find(NodeId id) {
+    return Optional.ofNullable(entries.get(id));
+  }
+
+  boolean isReplaced(Identity identity) {
+    Entry known = entries.get(identity.peer().id());
+    return known != null && known.generation > identity.generation();
+  }
+
+  synchronized void learn(NodeId id, Entry announced) {
+    Entry known = entries.get(id);
+    if (known == null || known.generation < announced.generation) {
+      LOG.info("{} is now at {}:{}", id, announced.host, announced.port);
+      entries.put(id, announced);
+      changes.accept(Map.copyOf(entries));
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.anabranch.net.tcp;
+
+import io.anabranch.net.tls.Identity;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** What both ends of a connection have in common. Each one opens with mutual TLS. */
+final class Connections {
+  static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Without this, a healed partition would wait for TCP's ever longer retransmissions. */
+  static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
+
+  private static final Duration PING_INTERVAL = Duration.ofSeconds(1);
+
+  private Connections() {}
+
+  static void open(
+      Channel channel, SSLEngine engine, Executor cryptography, ChannelHandler handler) {
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    var tls = new SslHandler(engine, cryptography);
+    tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 4 << 20));
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(256, 2048, 256 << 10));
+    channel
+        .pipeline()
+        .addLast(
+            tls,
+            new FlushConsolidationHandler(64, true),
+            new Frame.Decoder(),
+            new Frame.Encoder(),
+            handler);
+    var deadline =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  if (channel.pipeline().get(IdleStateHandler.class) == null) {
+                    channel.close();
+                  }
+                },
+                HANDSHAKE_TIMEOUT.toMillis(),
+                TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> deadline.cancel(false));
+  }
+
+  static Identity identify(Channel channel) throws SSLPeerUnverifiedException {
+    return Identity.of(
+        (X509Certificate)
+            channel
+                .pipeline()
+                .get(SslHandler.class)
+                .engine()
+                .getSession()
+                .getPeerCertificates()[0]);
+  }
+
+  /**
+   * Ends the handshake. The listener speaks last in it, so no encrypted byte is in flight.
+   *
+   * @param encrypt false when the bytes never leave the machine, where TLS has done its job
+   */
+  static void establish(Channel channel, boolean encrypt) {
+    if (!encrypt) {
+      channel.pipeline().remove(SslHandler.class);
+    }
+    channel
+        .pipeline()
+        .addFirst(
+            new IdleStateHandler(
+                LONGEST_SILENCE.toMillis(), PING_INTERVAL.toMillis(), 0, TimeUnit.MILLISECONDS));
+  }
+
+  static boolean isLoopback(Channel channel) {
+    return Stream.of(channel.localAddress(), channel.remoteAddress())
+        .allMatch(address ->
+            address instanceof InetSocketAddress inet && inet.getAddress().isLoopbackAddress());
+  }
+}

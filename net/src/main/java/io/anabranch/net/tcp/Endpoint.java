@@ -1,0 +1,45 @@
+package io.anabranch.net.tcp;
+
+import io.anabranch.net.Lane;
+import io.anabranch.net.Services;
+import io.anabranch.net.tls.Credentials;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
+
+/**
+ * What the connections of one node share.
+ *
+ * @param slowWork runs name look-ups and handshake cryptography, which would stall other
+ *     connections
+ */
+record Endpoint(
+    Credentials credentials,
+    AddressBook addresses,
+    long layout,
+    boolean encryptLoopback,
+    Services services,
+    EventLoopGroup promptThreads,
+    EventLoopGroup bulkThreads,
+    Executor slowWork) {
+  EventLoopGroup threads(Lane lane) {
+    return lane == Lane.BULK ? bulkThreads : promptThreads;
+  }
+
+  AddressBook.Entry address() {
+    return addresses.find(credentials.identity().peer().id()).orElseThrow();
+  }
+
+  SSLEngine clientEngine() {
+    SSLEngine engine = credentials.tls().createSSLEngine();
+    engine.setUseClientMode(true);
+    return engine;
+  }
+
+  SSLEngine serverEngine() {
+    SSLEngine engine = credentials.tls().createSSLEngine();
+    engine.setUseClientMode(false);
+    engine.setNeedClientAuth(true);
+    return engine;
+  }
+}

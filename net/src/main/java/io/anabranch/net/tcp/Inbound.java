@@ -1,0 +1,118 @@
+package io.anabranch.net.tcp;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Lane;
+import io.anabranch.net.tls.Identity;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/** The listening end of one connection: it admits the caller, then hands on what that sends. */
+final class Inbound extends FrameHandler {
+  /** The listener decides on encryption, so that both ends agree even through a tunnel. */
+  record Welcome(boolean encrypt) {}
+
+  private static final String REPLACED = "this node has been replaced";
+
+  private final Endpoint endpoint;
+  private @Nullable Identity caller;
+
+  Inbound(Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame)
+      throws SSLPeerUnverifiedException {
+    if (caller == null) {
+      admit(context, frame);
+    } else if (endpoint.addresses().isReplaced(caller)) {
+      close(context, REPLACED);
+    } else if (frame.kind() == Frame.Kind.MESSAGE) {
+      endpoint.services().deliver(caller.peer(), frame.envelope());
+    } else if (frame.kind() == Frame.Kind.REQUEST) {
+      long id = frame.id();
+      endpoint
+          .services()
+          .answer(
+              caller.peer(),
+              frame.envelope(),
+              reply ->
+                  context.writeAndFlush(
+                      Frame.of(
+                          reply.failed() ? Frame.Kind.FAILURE : Frame.Kind.ANSWER,
+                          id,
+                          reply.body())));
+    }
+  }
+
+  /** A caller that does not read its answers gets no more work done. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  /** While reading is off, the caller's silence means nothing: writes fail if it is dead. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (context.channel().config().isAutoRead()) {
+      super.userEventTriggered(context, event);
+    }
+  }
+
+  private void admit(ChannelHandlerContext context, Frame frame) throws SSLPeerUnverifiedException {
+    Channel channel = context.channel();
+    Identity identity = Connections.identify(channel);
+    if (frame.kind() != Frame.Kind.HELLO || frame.id() != Hello.PROTOCOL_VERSION) {
+      refuse(context, "it speaks only protocol version " + Hello.PROTOCOL_VERSION);
+      return;
+    }
+    Hello hello = Wire.decode(Hello.class, frame.body());
+    if (hello.layout() != endpoint.layout()) {
+      refuse(context, "its cluster file places the shards differently");
+    } else if (endpoint.addresses().isReplaced(identity)) {
+      refuse(context, REPLACED);
+    } else {
+      caller = identity;
+      endpoint
+          .addresses()
+          .learn(
+              identity.peer().id(),
+              new AddressBook.Entry(hello.host(), hello.port(), identity.generation()));
+      if (hello.lane() == Lane.BULK) {
+        channel
+            .eventLoop()
+            .execute(() ->
+                channel
+                    .deregister()
+                    .addListener(_ ->
+                        endpoint
+                            .threads(Lane.BULK)
+                            .register(channel)
+                            .addListener(_ -> welcome(channel))));
+      } else {
+        welcome(channel);
+      }
+    }
+  }
+
+  private void welcome(Channel channel) {
+    boolean encrypt = endpoint.encryptLoopback() || !Connections.isLoopback(channel);
+    channel
+        .writeAndFlush(
+            Frame.of(Frame.Kind.WELCOME, 0, Wire.encode(Welcome.class, new Welcome(encrypt))))
+        .addListener(written -> {
+          if (written.isSuccess()) {
+            Connections.establish(channel, encrypt);
+          }
+        });
+  }
+
+  private static void refuse(ChannelHandlerContext context, String reason) {
+    context
+        .writeAndFlush(Frame.of(Frame.Kind.REFUSAL, 0, Bytes.utf8(reason)))
+        .addListener(_ -> context.close());
+  }
+}

@@ -1,0 +1,285 @@
+package io.anabranch.net.tcp;
+
+import io.anabranch.base.Wire;
+import io.anabranch.net.Call;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Envelope;
+import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Reply;
+import io.anabranch.net.tls.Identity;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way to one node on one lane: a bounded queue, and a connection that is made on demand. All
+ * but {@link #submit} runs on one network thread.
+ */
+final class Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+  private static final long MOST_QUEUED_BYTES = 64 << 20;
+  private static final int BYTES_PER_ITEM = 256;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final long RECONNECT_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
+
+  private record Queued(Envelope envelope, @Nullable Call<?> call, @Nullable Future<?> timer) {}
+
+  private record Sent(Call<?> call, Future<?> timer) {}
+
+  private final Endpoint endpoint;
+  private final NodeId to;
+  private final Lane lane;
+  private final EventLoop thread;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final LinkedHashMap<Long, Queued> queued = new LinkedHashMap<>();
+  private final Map<Long, Sent> sent = new HashMap<>();
+  private long lastId;
+  private @Nullable Channel channel;
+  private boolean connecting;
+  private long nextConnectNanos = System.nanoTime();
+  private String lastFailure = "";
+
+  Link(Endpoint endpoint, NodeId to, Lane lane) {
+    this.endpoint = endpoint;
+    this.to = to;
+    this.lane = lane;
+    thread = endpoint.threads(lane).next();
+  }
+
+  /** Queues a request, or a message if there is no call. */
+  void submit(Envelope envelope, @Nullable Call<?> call, Duration timeout) {
+    if (queuedBytes.getAndAdd(weight(envelope)) > MOST_QUEUED_BYTES) {
+      drop(new Queued(envelope, call, null), "too much is queued for it");
+      return;
+    }
+    try {
+      thread.execute(() -> enqueue(envelope, call, timeout));
+    } catch (RejectedExecutionException e) {
+      drop(new Queued(envelope, call, null), "this node is stopping");
+    }
+  }
+
+  private void enqueue(Envelope envelope, @Nullable Call<?> call, Duration timeout) {
+    long id = ++lastId;
+    Future<?> timer =
+        call == null
+            ? null
+            : thread.schedule(
+                () -> expire(id), TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+    queued.put(id, new Queued(envelope, call, timer));
+    if (channel != null) {
+      write(channel);
+    } else if (!connecting) {
+      connect();
+    }
+  }
+
+  private void write(Channel open) {
+    while (!queued.isEmpty() && open.isWritable()) {
+      var next = queued.pollFirstEntry();
+      Queued item = next.getValue();
+      queuedBytes.addAndGet(-weight(item.envelope));
+      if (item.call != null && item.timer != null) {
+        sent.put(next.getKey(), new Sent(item.call, item.timer));
+      }
+      open.write(
+          Frame.of(
+              item.call == null ? Frame.Kind.MESSAGE : Frame.Kind.REQUEST,
+              next.getKey(),
+              item.envelope),
+          open.voidPromise());
+    }
+    open.flush();
+  }
+
+  private void expire(long id) {
+    Queued unsent = queued.remove(id);
+    if (unsent != null) {
+      drop(unsent, "the time ran out before the request was sent");
+    }
+    Sent unanswered = sent.remove(id);
+    if (unanswered != null) {
+      unanswered.call.fail(new CallException.OutcomeUnknown(to + " did not answer in time"));
+    }
+  }
+
+  private void connect() {
+    Optional<AddressBook.Entry> address = endpoint.addresses().find(to);
+    if (address.isEmpty()) {
+      dropQueued("it is not in the cluster file");
+    } else if (System.nanoTime() - nextConnectNanos < 0) {
+      dropQueued(lastFailure);
+    } else {
+      connecting = true;
+      CompletableFuture.supplyAsync(address.get()::resolve, endpoint.slowWork())
+          .thenAcceptAsync(this::connect, thread);
+    }
+  }
+
+  private void connect(InetSocketAddress address) {
+    new Bootstrap()
+        .group(thread)
+        .channel(NioSocketChannel.class)
+        .disableResolver()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelActive(ChannelHandlerContext context) {
+                Connections.open(
+                    context.channel(),
+                    endpoint.clientEngine(),
+                    endpoint.slowWork(),
+                    new Outbound());
+                context.pipeline().remove(this);
+              }
+            })
+        .connect(address)
+        .addListener(attempt -> {
+          if (!attempt.isSuccess()) {
+            disconnected(
+                address.isUnresolved()
+                    ? "its host name is unknown"
+                    : String.valueOf(attempt.cause().getMessage()));
+          }
+        });
+  }
+
+  private void disconnected(String reason) {
+    if (!reason.equals(lastFailure) && !thread.isShuttingDown()) {
+      LOG.info("No {} connection to {}: {}", lane, to, reason);
+    }
+    boolean wasOpen = channel != null;
+    channel = null;
+    connecting = false;
+    lastFailure = reason;
+    nextConnectNanos = System.nanoTime() + (wasOpen ? 0 : RECONNECT_PAUSE_NANOS);
+    List<Sent> unanswered = List.copyOf(sent.values());
+    sent.clear();
+    dropQueued(reason);
+    for (Sent request : unanswered) {
+      request.timer.cancel(false);
+      request.call.fail(new CallException.OutcomeUnknown("lost " + to + ": " + reason));
+    }
+  }
+
+  private void dropQueued(String reason) {
+    while (!queued.isEmpty()) {
+      drop(queued.pollFirstEntry().getValue(), reason);
+    }
+  }
+
+  private void drop(Queued item, String reason) {
+    queuedBytes.addAndGet(-weight(item.envelope));
+    if (item.timer != null) {
+      item.timer.cancel(false);
+    }
+    if (item.call != null) {
+      item.call.fail(new CallException.NotDelivered("cannot reach " + to + ": " + reason));
+    }
+  }
+
+  private static long weight(Envelope envelope) {
+    return BYTES_PER_ITEM + (long) envelope.body().length();
+  }
+
+  /** The calling end of one connection. */
+  private final class Outbound extends FrameHandler {
+    private @Nullable Identity listener;
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        greet(context);
+      } else {
+        super.userEventTriggered(context, event);
+      }
+    }
+
+    private void greet(ChannelHandlerContext context) {
+      try {
+        Identity found = Connections.identify(context.channel());
+        if (!found.peer().id().equals(to)) {
+          close(context, found.peer().id() + " answers at its address");
+          return;
+        }
+        listener = found;
+        var hello =
+            new Hello(
+                endpoint.layout(), lane, endpoint.address().host(), endpoint.address().port());
+        context.writeAndFlush(
+            Frame.of(Frame.Kind.HELLO, Hello.PROTOCOL_VERSION, Wire.encode(Hello.class, hello)));
+      } catch (SSLPeerUnverifiedException e) {
+        exceptionCaught(context, e);
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+      if (listener == null || endpoint.addresses().isReplaced(listener)) {
+        close(context, "another machine has taken its place");
+        return;
+      }
+      switch (frame.kind()) {
+        case ANSWER, FAILURE -> answered(frame);
+        case WELCOME ->
+            welcomed(context.channel(), Wire.decode(Inbound.Welcome.class, frame.body()));
+        case REFUSAL ->
+            close(context, "refused: " + new String(frame.body().array(), StandardCharsets.UTF_8));
+        case PING -> {}
+        case HELLO, MESSAGE, REQUEST -> close(context, "it sent a " + frame.kind());
+      }
+    }
+
+    private void welcomed(Channel open, Inbound.Welcome welcome) {
+      Connections.establish(open, welcome.encrypt());
+      channel = open;
+      connecting = false;
+      lastFailure = "";
+      write(open);
+    }
+
+    private void answered(Frame frame) {
+      Sent request = sent.remove(frame.id());
+      if (request != null) {
+        request.timer.cancel(false);
+        request.call.complete(new Reply(frame.kind() == Frame.Kind.FAILURE, frame.body()));
+      }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (channel != null && channel.isWritable()) {
+        write(channel);
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      disconnected(closeReason());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.anabranch.net.tcp;
+
+import com.google.common.hash.Hashing;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Call;
+import io.anabranch.net.Done;
+import io.anabranch.net.Envelope;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Message;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.net.ServingTransport;
+import io.anabranch.net.Topology;
+import io.anabranch.net.tls.Credentials;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The transport between real nodes: one connection for each peer and lane, opened with mutual TLS.
+ * Bulk connections have threads of their own, so a large frame never holds up a small one.
+ */
+public final class TcpTransport extends ServingTransport implements AutoCloseable {
+  private record Route(NodeId to, Lane lane) {}
+
+  /** Nobody receives it; it only causes a connection. */
+  private record Knock(Lane lane) implements Message {}
+
+  private final Endpoint endpoint;
+  private final Map<Route, Link> links = new ConcurrentHashMap<>();
+
+  public TcpTransport(
+      Credentials credentials, AddressBook addresses, Topology topology, Scheduler scheduler) {
+    this(credentials, addresses, topology, scheduler, false);
+  }
+
+  TcpTransport(
+      Credentials credentials,
+      AddressBook addresses,
+      Topology topology,
+      Scheduler scheduler,
+      boolean encryptLoopback) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    long layout =
+        Hashing.farmHashFingerprint64()
+            .hashBytes(Wire.encode(Topology.class, topology).array())
+            .asLong();
+    endpoint =
+        new Endpoint(
+            credentials,
+            addresses,
+            layout,
+            encryptLoopback,
+            services,
+            threads("net", Math.clamp(cores / 4, 1, 4)),
+            threads("net-bulk", Math.clamp(cores / 4, 1, 2)),
+            task ->
+                scheduler.offload(() -> {
+                  task.run();
+                  return Done.DONE;
+                }));
+  }
+
+  public void listen(InetSocketAddress address) throws IOException {
+    var bound =
+        new ServerBootstrap()
+            .group(endpoint.promptThreads())
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    Connections.open(
+                        channel,
+                        endpoint.serverEngine(),
+                        endpoint.slowWork(),
+                        new Inbound(endpoint));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+  }
+
+  /** Connects ahead of need, which also tells the node where this one listens. */
+  public void connect(NodeId to, Lane lane) {
+    send(to, Topology.NODE_GROUP, new Knock(lane));
+  }
+
+  @Override
+  public NodeId self() {
+    return endpoint.credentials().identity().peer().id();
+  }
+
+  @Override
+  public <R> CompletableFuture<R> call(NodeId to, int group, Request<R> request, Duration timeout) {
+    return Call.start(
+        group,
+        request,
+        (envelope, call) -> link(to, request.lane()).submit(envelope, call, timeout));
+  }
+
+  @Override
+  public void send(NodeId to, int group, Message message) {
+    link(to, message.lane()).submit(Envelope.of(group, message), null, Duration.ZERO);
+  }
+
+  @Override
+  public void close() {
+    Stream.of(endpoint.promptThreads(), endpoint.bulkThreads())
+        .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))
+        .toList()
+        .forEach(stopped -> stopped.awaitUninterruptibly());
+  }
+
+  private Link link(NodeId to, Lane lane) {
+    return links.computeIfAbsent(
+        new Route(to, lane), route -> new Link(endpoint, route.to, route.lane));
+  }
+
+  private static EventLoopGroup threads(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+}

@@ -1,0 +1,221 @@
+package io.anabranch.net.tcp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Message;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.net.tls.Authority;
+import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Identity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TcpTransportTest {
+  record Echo(Lane lane, Bytes bytes) implements Request<Bytes> {}
+
+  record Count(int number) implements Message {}
+
+  private static final NodeId SERVER = new NodeId("server");
+  private static final NodeId CLIENT = new NodeId("client");
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Echo SMALL = new Echo(Lane.FOREGROUND, Bytes.utf8("x"));
+  private final Scheduler scheduler = new SystemScheduler();
+  private final Map<NodeId, AddressBook.Entry> addresses = new HashMap<>();
+  private final List<TcpTransport> started = new ArrayList<>();
+  private Topology topology = new Topology(List.of(), List.of(), List.of(SERVER));
+  private String authority = "ours";
+  private boolean encrypt;
+  @TempDir Path folder;
+
+  @AfterEach
+  void close() {
+    started.forEach(TcpTransport::close);
+  }
+
+  private TcpTransport start(NodeId id, NodeKind kind, int generation) throws IOException {
+    Path own = folder.resolve("node" + started.size());
+    Authority.open(folder.resolve(authority))
+        .issue(new Identity(new Peer(id, kind), generation), List.of("127.0.0.1"), own);
+    try (var probe = new ServerSocket(0)) {
+      addresses.put(id, new AddressBook.Entry("127.0.0.1", probe.getLocalPort(), generation));
+    }
+    var transport =
+        new TcpTransport(
+            Credentials.read(own),
+            new AddressBook(addresses, _ -> {}),
+            topology,
+            scheduler,
+            encrypt);
+    started.add(transport);
+    transport.listen(new InetSocketAddress("127.0.0.1", addresses.get(id).port()));
+    return transport;
+  }
+
+  private TcpTransport server(Transport.Handler<Echo, Bytes> handler) throws IOException {
+    var server = start(SERVER, NodeKind.PRODUCTION_SHARD, 1);
+    server.serve(0, Echo.class, Set.of(NodeKind.PRODUCTION_GATEWAY), handler);
+    return server;
+  }
+
+  private TcpTransport echoServer() throws IOException {
+    return server((_, echo) -> CompletableFuture.completedFuture(echo.bytes()));
+  }
+
+  private TcpTransport client() throws IOException {
+    return start(CLIENT, NodeKind.PRODUCTION_GATEWAY, 1);
+  }
+
+  private Bytes call(Transport from) {
+    return scheduler.await(from.call(SERVER, 0, SMALL, PATIENCE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void carriesEverySizeOnEveryLane(boolean encrypted) throws IOException {
+    encrypt = encrypted;
+    echoServer();
+    var client = client();
+    var random = new SplittableRandom(1);
+    var checks = new ArrayList<CompletableFuture<?>>();
+    for (int i = 0; i < 400; i++) {
+      var bytes = new byte[i % 101 == 50 ? 9 << 20 : random.nextInt(40_000)];
+      random.nextBytes(bytes);
+      checks.add(
+          client
+              .call(SERVER, 0, new Echo(Lane.values()[i % 4], Bytes.wrap(bytes)), PATIENCE)
+              .thenAccept(answer -> assertThat(Arrays.equals(answer.array(), bytes)).isTrue()));
+    }
+    checks.forEach(scheduler::await);
+  }
+
+  @Test
+  void messagesKeepTheirOrder() throws IOException {
+    var heard = new java.util.concurrent.ConcurrentLinkedQueue<Integer>();
+    echoServer().receive(0, Count.class, NodeKind.ANY, (_, count) -> heard.add(count.number()));
+    var client = client();
+    IntStream.range(0, 20_000).forEach(i -> client.send(SERVER, 0, new Count(i)));
+    scheduler.await(client.call(SERVER, 0, new Echo(Lane.CONTROL, Bytes.EMPTY), PATIENCE));
+    assertThat(List.copyOf(heard)).isEqualTo(IntStream.range(0, 20_000).boxed().toList());
+  }
+
+  @Test
+  void tellsUnknownOutcomesFromUnsentRequests() throws IOException {
+    var arrived = new CompletableFuture<Done>();
+    var server =
+        server((_, _) -> {
+          arrived.complete(Done.DONE);
+          return new CompletableFuture<>();
+        });
+    var client = client();
+    var inFlight = client.call(SERVER, 0, SMALL, PATIENCE);
+    scheduler.await(arrived);
+    assertThatThrownBy(() -> scheduler.await(client.call(SERVER, 0, SMALL, Duration.ofMillis(50))))
+        .isInstanceOf(CallException.OutcomeUnknown.class);
+    server.close();
+    assertThatThrownBy(() -> scheduler.await(inFlight))
+        .isInstanceOf(CallException.OutcomeUnknown.class);
+    assertThatThrownBy(() -> call(client)).isInstanceOf(CallException.NotDelivered.class);
+  }
+
+  @Test
+  void passesOnAHandlersOwnFailuresButNotThoseOfItsCalls() throws IOException {
+    var outcome = new AtomicReference<CompletableFuture<Bytes>>();
+    var server = server((_, _) -> outcome.get());
+    var client = client();
+    outcome.set(
+        CompletableFuture.failedFuture(
+            new SqlException(SqlState.UNIQUE_VIOLATION, "twice", "detail", null)));
+    assertThatThrownBy(() -> call(client))
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.detail()).isEqualTo("detail"));
+    outcome.set(CompletableFuture.failedFuture(new CallException.NotLeader(CLIENT)));
+    assertThatThrownBy(() -> call(client))
+        .isInstanceOfSatisfying(
+            CallException.NotLeader.class, e -> assertThat(e.hint()).isEqualTo(CLIENT));
+    outcome.set(server.call(new NodeId("nobody"), 0, SMALL, PATIENCE));
+    assertThatThrownBy(() -> call(client)).isInstanceOf(CallException.OutcomeUnknown.class);
+  }
+
+  @Test
+  void refusesAnotherKindOfNode() throws IOException {
+    echoServer();
+    var branch = start(CLIENT, NodeKind.BRANCH_GATEWAY, 1);
+    assertThatThrownBy(() -> call(branch)).isInstanceOf(CallException.Refused.class);
+  }
+
+  @Test
+  void refusesAnotherCluster() throws IOException {
+    echoServer();
+    authority = "theirs";
+    var stranger = client();
+    assertThatThrownBy(() -> call(stranger))
+        .isInstanceOf(CallException.NotDelivered.class)
+        .hasMessageContaining("SSL");
+  }
+
+  @Test
+  void refusesAnotherTopology() throws IOException {
+    echoServer();
+    topology = new Topology(List.of(), List.of(), List.of(CLIENT));
+    var client = client();
+    assertThatThrownBy(() -> call(client)).hasMessageContaining("places the shards differently");
+  }
+
+  @Test
+  void refusesTheWrongNodeAtAnAddress() throws IOException {
+    var other = new NodeId("other");
+    start(other, NodeKind.BRANCH_SHARD, 1);
+    addresses.put(SERVER, addresses.get(other));
+    var client = client();
+    assertThatThrownBy(() -> call(client)).hasMessageContaining("other answers at its address");
+  }
+
+  @Test
+  void aReplacementShutsOutTheOldMachine() throws IOException {
+    var server = echoServer();
+    var old = client();
+    assertThat(call(old)).isEqualTo(SMALL.bytes());
+    var replacement = start(CLIENT, NodeKind.PRODUCTION_GATEWAY, 2);
+    replacement.serve(
+        0,
+        Echo.class,
+        NodeKind.ANY,
+        (_, _) -> CompletableFuture.completedFuture(Bytes.utf8("new")));
+    assertThat(call(replacement)).isEqualTo(SMALL.bytes());
+    assertThatThrownBy(() -> call(old)).isInstanceOf(CallException.class);
+    assertThat(scheduler.await(server.call(CLIENT, 0, SMALL, PATIENCE)))
+        .isEqualTo(Bytes.utf8("new"));
+  }
+}
