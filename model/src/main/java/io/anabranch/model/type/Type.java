@@ -1,5 +1,9 @@
 package io.anabranch.model.type;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
 /**
  * A SQL type.
  *
@@ -7,28 +11,135 @@ package io.anabranch.model.type;
  * @param scale the scale of numeric(p,s), or -1
  */
 public record Type(Kind kind, int length, int scale) {
-  /** The families of types. */
+  public static final Type BOOLEAN = of(Kind.BOOLEAN);
+  public static final Type SMALLINT = of(Kind.SMALLINT);
+  public static final Type INTEGER = of(Kind.INTEGER);
+  public static final Type BIGINT = of(Kind.BIGINT);
+  public static final Type NUMERIC = of(Kind.NUMERIC);
+  public static final Type REAL = of(Kind.REAL);
+  public static final Type DOUBLE = of(Kind.DOUBLE);
+  public static final Type TEXT = of(Kind.TEXT);
+  public static final Type BYTEA = of(Kind.BYTEA);
+  public static final Type UUID = of(Kind.UUID);
+  public static final Type DATE = of(Kind.DATE);
+  public static final Type TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final Type TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
+  public static final Type JSONB = of(Kind.JSONB);
+  public static final Type INTERVAL = of(Kind.INTERVAL);
+  public static final Type UNKNOWN = of(Kind.UNKNOWN);
+
+  /** PostgreSQL counts a value's four-byte header into the modifiers of text and numeric. */
+  private static final int MODIFIER_OFFSET = 4;
+
+  /** The families of types. {@link Values} lists the Java class of each one's values. */
   public enum Kind {
-    BOOLEAN,
-    SMALLINT,
-    INTEGER,
-    BIGINT,
-    NUMERIC,
-    REAL,
-    DOUBLE,
-    TEXT,
-    VARCHAR,
-    CHAR,
-    BYTEA,
-    UUID,
-    DATE,
-    TIMESTAMP,
-    TIMESTAMPTZ,
-    JSONB,
-    INTERVAL
+    BOOLEAN("boolean", "bool", 16, 1),
+    SMALLINT("smallint", "int2", 21, 2),
+    INTEGER("integer", "int4", 23, 4),
+    BIGINT("bigint", "int8", 20, 8),
+    NUMERIC("numeric", "numeric", 1700, -1),
+    REAL("real", "float4", 700, 4),
+    DOUBLE("double precision", "float8", 701, 8),
+    TEXT("text", "text", 25, -1),
+    VARCHAR("character varying", "varchar", 1043, -1),
+    CHAR("character", "bpchar", 1042, -1),
+    BYTEA("bytea", "bytea", 17, -1),
+    UUID("uuid", "uuid", 2950, 16),
+    DATE("date", "date", 1082, 4),
+    TIMESTAMP("timestamp without time zone", "timestamp", 1114, 8),
+    TIMESTAMPTZ("timestamp with time zone", "timestamptz", 1184, 8),
+    JSONB("jsonb", "jsonb", 3802, -1),
+    INTERVAL("interval", "interval", 1186, 16),
+    /** A quoted literal or a parameter that its context has not typed yet. */
+    UNKNOWN("unknown", "unknown", 705, -2);
+
+    private final String sqlName;
+    private final String catalogName;
+    private final int oid;
+    private final int size;
+
+    Kind(String sqlName, String catalogName, int oid, int size) {
+      this.sqlName = sqlName;
+      this.catalogName = catalogName;
+      this.oid = oid;
+      this.size = size;
+    }
+
+    public String sqlName() {
+      return sqlName;
+    }
+
+    /** Returns the name in pg_type, such as int4. */
+    public String catalogName() {
+      return catalogName;
+    }
   }
 
   public static Type of(Kind kind) {
     return new Type(kind, -1, -1);
+  }
+
+  /** Returns the type that SQL calls by a lower-case name, such as varchar with modifiers [16]. */
+  public static Type named(String name, List<Integer> modifiers) {
+    return TypeNames.resolve(name, modifiers);
+  }
+
+  public static Optional<Type> ofOid(int oid) {
+    return Arrays.stream(Kind.values()).filter(kind -> kind.oid == oid).findFirst().map(Type::of);
+  }
+
+  public int oid() {
+    return kind.oid;
+  }
+
+  /** Returns pg_type's typlen. */
+  public int size() {
+    return kind.size;
+  }
+
+  /** Returns length and scale packed as in pg_attribute's atttypmod. */
+  public int typmod() {
+    if (length < 0 || isTimestamp()) {
+      return length;
+    }
+    return (kind == Kind.NUMERIC ? (length << 16) | scale : length) + MODIFIER_OFFSET;
+  }
+
+  /** Returns the name as PostgreSQL's format_type prints it. */
+  public String sqlName() {
+    if (length < 0) {
+      return kind == Kind.CHAR ? kind.catalogName : kind.sqlName;
+    }
+    if (isTimestamp()) {
+      return kind.sqlName.replace("timestamp", "timestamp(" + length + ")");
+    }
+    return kind.sqlName + "(" + length + (kind == Kind.NUMERIC ? "," + scale : "") + ")";
+  }
+
+  public boolean isInteger() {
+    return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  }
+
+  public boolean isText() {
+    return kind == Kind.TEXT || kind == Kind.VARCHAR || kind == Kind.CHAR;
+  }
+
+  public boolean isTimestamp() {
+    return kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+  }
+
+  /** Returns whether values are held as a {@code long}. */
+  public boolean isLong() {
+    return isInteger() || isTimestamp() || kind == Kind.DATE;
+  }
+
+  /** Returns this type without its length and scale. */
+  public Type unlimited() {
+    return length < 0 ? this : of(kind);
+  }
+
+  @Override
+  public String toString() {
+    return sqlName();
   }
 }

@@ -1,0 +1,84 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Type.Kind;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregate function over an expression.
+ *
+ * @param argument null for count(*)
+ */
+public record Aggregate(Function function, @Nullable Expr argument, boolean distinct, Type type) {
+  /** The aggregate functions. */
+  public enum Function {
+    COUNT,
+    SUM,
+    AVG,
+    MIN,
+    MAX,
+    BOOL_AND,
+    BOOL_OR
+  }
+
+  public static boolean isAggregate(String name) {
+    return named(name).isPresent();
+  }
+
+  private static Optional<Function> named(String name) {
+    return Arrays.stream(Function.values())
+        .filter(function ->
+            function
+                .name()
+                .toLowerCase(Locale.ROOT)
+                .equals(name.equals("every") ? "bool_and" : name))
+        .findFirst();
+  }
+
+  /** Types a call. An empty list of arguments stands for {@code *}. */
+  public static Aggregate resolve(String name, List<Expr> arguments, boolean distinct) {
+    Function function = named(name).orElseThrow(() -> Typing.noFunction(name, arguments, false));
+    if (function == Function.COUNT && arguments.isEmpty()) {
+      return new Aggregate(function, null, false, Type.BIGINT);
+    }
+    if (arguments.size() != 1) {
+      throw Typing.noFunction(name, arguments, false);
+    }
+    Expr argument = Typing.resolved(arguments.getFirst());
+    Kind result = resultKind(function, argument.type().kind());
+    if (result == null) {
+      throw Typing.noFunction(name, arguments, false);
+    }
+    return new Aggregate(function, argument, distinct, Type.of(result));
+  }
+
+  private static @Nullable Kind resultKind(Function function, Kind argument) {
+    return switch (function) {
+      case COUNT -> Kind.BIGINT;
+      case SUM, AVG ->
+          switch (argument) {
+            case SMALLINT, INTEGER -> function == Function.SUM ? Kind.BIGINT : Kind.NUMERIC;
+            case BIGINT, NUMERIC -> Kind.NUMERIC;
+            case REAL -> function == Function.SUM ? Kind.REAL : Kind.DOUBLE;
+            case DOUBLE, INTERVAL -> argument;
+            default -> null;
+          };
+      case MIN, MAX ->
+          switch (argument) {
+            case BOOLEAN, BYTEA, UUID, JSONB -> null;
+            case VARCHAR -> Kind.TEXT;
+            default -> argument;
+          };
+      case BOOL_AND, BOOL_OR -> argument == Kind.BOOLEAN ? argument : null;
+    };
+  }
+
+  public Accumulator newAccumulator() {
+    return Accumulators.of(this);
+  }
+}

@@ -1,0 +1,91 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.type.Interval;
+import io.anabranch.model.type.Json;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The values of one call. The typed getters are for arguments that are not NULL. */
+final class Arguments {
+  private final List<Expr> exprs;
+  private final @Nullable Object[] values;
+  private final Frame frame;
+
+  Arguments(List<Expr> exprs, @Nullable Object[] values, Frame frame) {
+    this.exprs = exprs;
+    this.values = values;
+    this.frame = frame;
+  }
+
+  int count() {
+    return values.length;
+  }
+
+  Type type(int index) {
+    return exprs.get(index).type();
+  }
+
+  @Nullable Object nullable(int index) {
+    return values[index];
+  }
+
+  Object value(int index) {
+    return Objects.requireNonNull(values[index]);
+  }
+
+  boolean bool(int index) {
+    return (Boolean) value(index);
+  }
+
+  long integer(int index) {
+    return (Long) value(index);
+  }
+
+  double floating(int index) {
+    return ((Number) value(index)).doubleValue();
+  }
+
+  BigDecimal numeric(int index) {
+    return (BigDecimal) value(index);
+  }
+
+  String text(int index) {
+    return (String) value(index);
+  }
+
+  byte[] bytes(int index) {
+    return ((Bytes) value(index)).array();
+  }
+
+  Json json(int index) {
+    return (Json) value(index);
+  }
+
+  Interval interval(int index) {
+    return (Interval) value(index);
+  }
+
+  /** Returns an argument of any type as PostgreSQL prints it. */
+  String printed(int index) {
+    return TextFormat.format(type(index), value(index), zone());
+  }
+
+  long now() {
+    return frame.environment.now();
+  }
+
+  ZoneId zone() {
+    return frame.environment.zone();
+  }
+
+  RandomGenerator random() {
+    return frame.random();
+  }
+}

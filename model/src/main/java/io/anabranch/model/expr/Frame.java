@@ -1,0 +1,56 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowView;
+import io.anabranch.model.schema.Layout;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What expressions are evaluated against: a row, parameters and a session. For one thread. */
+public final class Frame {
+  private final RowView view;
+  private final List<? extends @Nullable Object> parameters;
+  Environment environment;
+  @Nullable RandomGenerator seeded;
+  boolean wasNull;
+
+  public Frame(Layout layout) {
+    this(layout, List.of(), Environment.DEFAULT);
+  }
+
+  public Frame(
+      Layout layout, List<? extends @Nullable Object> parameters, Environment environment) {
+    view = new RowView(layout);
+    this.parameters = parameters;
+    this.environment = environment;
+  }
+
+  public Frame row(Bytes row) {
+    return row(row.array(), 0, row.length());
+  }
+
+  /** Moves to a stored row, whose bytes must stay unchanged while it is the current one. */
+  public Frame row(byte[] row, int from, int length) {
+    view.wrap(row, from, length);
+    return this;
+  }
+
+  public RowView view() {
+    return view;
+  }
+
+  /** Returns whether the last {@link Evaluator#evaluateLong} gave NULL. */
+  public boolean wasNull() {
+    return wasNull;
+  }
+
+  @Nullable Object parameter(int index) {
+    return parameters.get(index);
+  }
+
+  RandomGenerator random() {
+    return seeded != null ? seeded : ThreadLocalRandom.current();
+  }
+}

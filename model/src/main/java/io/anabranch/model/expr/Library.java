@@ -1,0 +1,73 @@
+package io.anabranch.model.expr;
+
+import com.google.common.collect.ImmutableListMultimap;
+import io.anabranch.model.type.Type.Kind;
+import java.util.List;
+import java.util.function.LongBinaryOperator;
+
+/** Collects the overloads of functions. Several names, split by spaces, may share one. */
+final class Library {
+  /** As a parameter, takes a value of any type. */
+  static final Kind ANY = Kind.UNKNOWN;
+
+  private final ImmutableListMultimap.Builder<String, Signature> signatures =
+      ImmutableListMultimap.builder();
+
+  /** An overload that still lacks its code. Unless told otherwise it is immutable and strict. */
+  final class Definition {
+    private final String names;
+    private final Kind result;
+    private final List<Kind> parameters;
+    private Volatility volatility = Volatility.IMMUTABLE;
+    private boolean variadic;
+    private boolean strict = true;
+
+    private Definition(String names, Kind result, List<Kind> parameters) {
+      this.names = names;
+      this.result = result;
+      this.parameters = parameters;
+    }
+
+    Definition volatility(Volatility volatility) {
+      this.volatility = volatility;
+      return this;
+    }
+
+    Definition stable() {
+      return volatility(Volatility.STABLE);
+    }
+
+    Definition variadic() {
+      variadic = true;
+      return this;
+    }
+
+    Definition calledOnNull() {
+      strict = false;
+      return this;
+    }
+
+    void as(Signature.Body body) {
+      add(new Signature.OnValues(body, strict));
+    }
+
+    void onLongs(LongBinaryOperator operator) {
+      add(new Signature.OnLongs(operator));
+    }
+
+    private void add(Signature.Implementation implementation) {
+      for (String name : names.split(" ")) {
+        signatures.put(
+            name, new Signature(name, parameters, variadic, result, volatility, implementation));
+      }
+    }
+  }
+
+  Definition define(String names, Kind result, Kind... parameters) {
+    return new Definition(names, result, List.of(parameters));
+  }
+
+  ImmutableListMultimap<String, Signature> build() {
+    return signatures.build();
+  }
+}

@@ -1,0 +1,303 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr.Call;
+import io.anabranch.model.expr.Expr.Case;
+import io.anabranch.model.expr.Expr.Cast;
+import io.anabranch.model.expr.Expr.Coalesce;
+import io.anabranch.model.expr.Expr.Compare;
+import io.anabranch.model.expr.Expr.Comparison;
+import io.anabranch.model.expr.Expr.Constant;
+import io.anabranch.model.expr.Expr.In;
+import io.anabranch.model.expr.Expr.Not;
+import io.anabranch.model.expr.Expr.Parameter;
+import io.anabranch.model.expr.Expr.When;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Casts.Category;
+import io.anabranch.model.type.Casts.Context;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Type.Kind;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds typed expressions by PostgreSQL's rules, and raises its errors. An operand of the UNKNOWN
+ * type takes the type that its place asks for: a literal is read, and a parameter is retyped.
+ */
+public final class Typing {
+  private static final Map<String, String> NEGATED =
+      Map.of("!~~", "~~", "!~~*", "~~*", "!~", "~", "!~*", "~*");
+
+  private Typing() {}
+
+  /** Applies an operator to one or two operands. LIKE is {@code ~~}, and ILIKE {@code ~~*}. */
+  public static Expr operator(String symbol, List<Expr> operands) {
+    for (Comparison comparison : Comparison.values()) {
+      if (operands.size() == 2 && comparison.symbol().equals(symbol.equals("!=") ? "<>" : symbol)) {
+        return compare(comparison, operands.get(0), operands.get(1));
+      }
+    }
+    String positive = NEGATED.get(symbol);
+    if (positive != null) {
+      return new Not(operator(positive, operands));
+    }
+    if (!Functions.exists(symbol)) {
+      throw SqlException.unsupported("operator " + symbol);
+    }
+    List<Signature> matches = Functions.best(symbol, kinds(operands), true);
+    if (matches.isEmpty()
+        && symbol.equals("||")
+        && operands.size() == 2
+        && operands.stream().anyMatch(operand -> operand.type().isText() || isUnknown(operand))) {
+      return operator(symbol, operands.stream().map(operand -> cast(operand, Type.TEXT)).toList());
+    }
+    if (matches.size() != 1) {
+      throw noOperator(symbol, operands, !matches.isEmpty());
+    }
+    return call(matches.getFirst(), operands);
+  }
+
+  /** Calls a function by its lower-case name. */
+  public static Expr function(String name, List<Expr> arguments) {
+    if (name.equals("coalesce") && !arguments.isEmpty()) {
+      Type type = commonType(arguments, "COALESCE");
+      return new Coalesce(type, coerceAll(arguments, type));
+    }
+    if (name.equals("nullif") && arguments.size() == 2) {
+      Compare equal = compare(Comparison.EQUAL, arguments.get(0), arguments.get(1));
+      return new Call(equal.left().type(), name, List.of(equal.left(), equal.right()));
+    }
+    if ((name.equals("greatest") || name.equals("least")) && !arguments.isEmpty()) {
+      Type type = commonType(arguments, name.toUpperCase(Locale.ROOT));
+      return new Call(type, name, coerceAll(arguments, type));
+    }
+    List<Signature> matches = Functions.best(name, kinds(arguments), false);
+    if (matches.size() != 1) {
+      throw noFunction(name, arguments, !matches.isEmpty());
+    }
+    return call(matches.getFirst(), arguments);
+  }
+
+  private static Expr call(Signature signature, List<Expr> arguments) {
+    List<Expr> coerced = new ArrayList<>();
+    for (Expr argument : arguments) {
+      Kind kind = signature.parameter(coerced.size());
+      coerced.add(kind == Library.ANY ? resolved(argument) : toKind(argument, kind));
+    }
+    return new Call(Type.of(signature.result()), signature.name(), List.copyOf(coerced));
+  }
+
+  /** Compares two values. Integers of any width, and text with varchar, compare without a cast. */
+  public static Compare compare(Comparison comparison, Expr left, Expr right) {
+    List<Expr> operands = List.of(left, right);
+    Kind kind =
+        comparedAs(left.type().kind(), right.type().kind())
+            .orElseThrow(() ->
+                noOperator(
+                    comparison == Comparison.DISTINCT ? "=" : comparison.symbol(),
+                    operands,
+                    false));
+    return new Compare(comparison, comparable(left, kind), comparable(right, kind));
+  }
+
+  private static Optional<Kind> comparedAs(Kind left, Kind right) {
+    Set<Kind> kinds = EnumSet.of(left, right);
+    kinds.remove(Kind.UNKNOWN);
+    if (kinds.size() == 1) {
+      return kinds.stream().findFirst();
+    }
+    if (kinds.stream().allMatch(kind -> Category.of(kind) == Category.STRING)) {
+      return Optional.of(
+          kinds.contains(Kind.CHAR) && !kinds.contains(Kind.TEXT) ? Kind.CHAR : Kind.TEXT);
+    }
+    return wider(left, right).map(kind -> kind == Kind.REAL ? Kind.DOUBLE : kind);
+  }
+
+  private static Expr comparable(Expr operand, Kind kind) {
+    Type type = kind == Kind.VARCHAR ? Type.TEXT : Type.of(kind);
+    return Casts.keepsBytes(operand.type(), type) ? operand : coerce(operand, type, false);
+  }
+
+  public static Expr in(Expr operand, List<Expr> candidates) {
+    Kind kind = operand.type().kind();
+    for (Expr candidate : candidates) {
+      Kind other = candidate.type().kind();
+      if (other != Kind.UNKNOWN) {
+        Optional<Kind> common =
+            candidates.size() > 1 && Category.of(other) == Category.NUMBER
+                ? wider(kind, other)
+                : comparedAs(kind, other);
+        kind = common.orElseThrow(() -> noOperator("=", List.of(operand, candidate), false));
+      }
+    }
+    Kind compared = kind == Kind.UNKNOWN ? Kind.TEXT : kind;
+    return new In(
+        comparable(operand, compared),
+        candidates.stream().map(candidate -> comparable(candidate, compared)).toList());
+  }
+
+  public static Expr caseOf(List<When> branches, @Nullable Expr otherwise) {
+    Expr last = otherwise == null ? Exprs.NULL : otherwise;
+    Type type =
+        commonType(
+            Stream.concat(Stream.of(last), branches.stream().map(When::result)).toList(), "CASE");
+    return new Case(
+        type,
+        branches.stream()
+            .map(when ->
+                new When(
+                    condition(when.condition(), "CASE/WHEN"), coerce(when.result(), type, false)))
+            .toList(),
+        coerce(last, type, false));
+  }
+
+  /** Returns the one type that the values of a construct such as CASE or VALUES all take. */
+  public static Type commonType(List<Expr> values, String construct) {
+    Kind common = Kind.UNKNOWN;
+    for (Kind kind : kinds(values)) {
+      Kind before = common;
+      common =
+          wider(before, kind)
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.DATATYPE_MISMATCH,
+                      "%s types %s and %s cannot be matched"
+                          .formatted(construct, before.sqlName(), kind.sqlName())));
+    }
+    boolean allAlike = values.stream().map(Expr::type).distinct().count() == 1;
+    return common == Kind.UNKNOWN
+        ? Type.TEXT
+        : allAlike ? values.getFirst().type() : Type.of(common);
+  }
+
+  private static Optional<Kind> wider(Kind first, Kind second) {
+    if (Casts.allowed(second, first, Context.IMPLICIT)) {
+      return Optional.of(first);
+    }
+    return Casts.allowed(first, second, Context.IMPLICIT) ? Optional.of(second) : Optional.empty();
+  }
+
+  /** Requires a boolean, as the argument of a construct such as WHERE or AND. */
+  public static Expr condition(Expr value, String construct) {
+    if (!Casts.allowed(value.type().kind(), Kind.BOOLEAN, Context.ASSIGNMENT)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type boolean, not type %s"
+              .formatted(construct, value.type().kind().sqlName()));
+    }
+    return toKind(value, Kind.BOOLEAN);
+  }
+
+  /** Applies a cast that was written out. */
+  public static Expr cast(Expr value, Type type) {
+    if (!Casts.allowed(value.type().kind(), type.kind(), Context.EXPLICIT)) {
+      throw new SqlException(
+          SqlState.CANNOT_COERCE,
+          "cannot cast type %s to %s"
+              .formatted(value.type().kind().sqlName(), type.kind().sqlName()));
+    }
+    return coerce(value, type, true);
+  }
+
+  public static boolean canAssign(Type from, Type to) {
+    return Casts.allowed(from.kind(), to.kind(), Context.ASSIGNMENT);
+  }
+
+  /** Converts a value to be stored in a column. The result has exactly the column's type. */
+  public static Expr assign(Expr value, Type type, String column) {
+    if (!canAssign(value.type(), type)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is of type %s but expression is of type %s"
+              .formatted(column, type.kind().sqlName(), value.type().kind().sqlName()),
+          null,
+          "You will need to rewrite or cast the expression.");
+    }
+    return coerce(value, type, false);
+  }
+
+  /** Makes text of a literal or parameter that nothing else has typed. */
+  public static Expr resolved(Expr value) {
+    return isUnknown(value) ? coerce(value, Type.TEXT, false) : value;
+  }
+
+  static Expr toKind(Expr value, Kind kind) {
+    return value.type().kind() == kind ? value : coerce(value, Type.of(kind), false);
+  }
+
+  private static List<Expr> coerceAll(List<Expr> values, Type type) {
+    return values.stream().map(value -> coerce(value, type, false)).toList();
+  }
+
+  private static Expr coerce(Expr value, Type type, boolean explicit) {
+    if (value.type().equals(type)) {
+      return value;
+    }
+    if (value instanceof Parameter parameter && isUnknown(value)) {
+      return coerce(new Parameter(type.unlimited(), parameter.index()), type, explicit);
+    }
+    if (value instanceof Constant constant) {
+      Object given = Exprs.value(constant);
+      if (given == null) {
+        return new Constant(type, null);
+      }
+      Object converted = Casts.convert(value.type(), type, given, explicit, ZoneOffset.UTC);
+      // A conversion whose result would differ in another time zone must wait for the session's.
+      boolean sameEverywhere =
+          isUnknown(value)
+              ? type.kind() != Kind.TIMESTAMPTZ
+                  || converted.equals(
+                      Casts.convert(value.type(), type, given, explicit, ZoneOffset.ofHours(-1)))
+              : !Casts.dependsOnSession(value.type().kind(), type.kind());
+      if (sameEverywhere) {
+        return Exprs.constant(type, converted);
+      }
+    }
+    return new Cast(type, value, explicit);
+  }
+
+  private static boolean isUnknown(Expr value) {
+    return value.type().kind() == Kind.UNKNOWN;
+  }
+
+  private static List<Kind> kinds(List<Expr> values) {
+    return values.stream().map(value -> value.type().kind()).toList();
+  }
+
+  private static SqlException noOperator(String symbol, List<Expr> operands, boolean ambiguous) {
+    String use =
+        (operands.size() == 2 ? operands.getFirst().type().kind().sqlName() + " " : "")
+            + symbol
+            + " "
+            + operands.getLast().type().kind().sqlName();
+    return unresolved(
+        "operator " + (ambiguous ? "is not unique: " : "does not exist: ") + use, ambiguous);
+  }
+
+  static SqlException noFunction(String name, List<Expr> arguments, boolean ambiguous) {
+    String use =
+        kinds(arguments).stream()
+            .map(Kind::sqlName)
+            .collect(Collectors.joining(", ", name + "(", ")"));
+    return unresolved(
+        "function " + use + (ambiguous ? " is not unique" : " does not exist"), ambiguous);
+  }
+
+  private static SqlException unresolved(String message, boolean ambiguous) {
+    return new SqlException(
+        ambiguous ? SqlState.AMBIGUOUS_FUNCTION : SqlState.UNDEFINED_FUNCTION,
+        message,
+        null,
+        "You might need to add explicit type casts.");
+  }
+}

@@ -1,0 +1,129 @@
+package io.anabranch.model.row;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Layout;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one index's entries from stored rows: the encoded parts, then the row's key. For one
+ * thread.
+ */
+public final class EntryEncoder {
+  /**
+   * An index entry.
+   *
+   * @param prefixLength the length of the parts, which a unique index allows only once
+   * @param hasNull whether a part is NULL, which exempts the entry from uniqueness
+   */
+  public record Entry(Bytes bytes, int prefixLength, boolean hasNull) {
+    public Bytes prefix() {
+      return Bytes.wrap(Arrays.copyOf(bytes.array(), prefixLength));
+    }
+  }
+
+  private final KeyCodec codec;
+  private final Frame frame;
+  private final @Nullable Evaluator predicate;
+  private final Evaluator[] values;
+
+  /** For each part, the field that holds it as it is, or -1 if it must be computed. */
+  private final int[] fields;
+
+  private final Buffer scratch = new Buffer();
+  private int prefixLength;
+  private boolean hasNull;
+
+  public EntryEncoder(Layout layout, List<Index.Part> parts, @Nullable Expr predicate) {
+    codec = KeyCodec.forIndex(parts);
+    frame = new Frame(layout);
+    this.predicate = predicate == null ? null : Evaluator.compile(predicate, layout);
+    values =
+        parts.stream()
+            .map(part -> Evaluator.compile(part.value(), layout))
+            .toArray(Evaluator[]::new);
+    fields =
+        parts.stream()
+            .mapToInt(part ->
+                Exprs.storedColumn(part.value())
+                    .map(column -> RowCodec.fieldOf(layout, column))
+                    .orElse(-1))
+            .toArray();
+  }
+
+  /**
+   * Returns a row's entry, or null if the predicate leaves the row out.
+   *
+   * @throws SqlException if an expression fails on the row
+   */
+  public @Nullable Entry encode(Bytes key, Bytes row) {
+    return encode(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch)
+        ? new Entry(scratch.toBytes(), prefixLength, hasNull)
+        : null;
+  }
+
+  /** Replaces the buffer's content with a row's entry, or returns false if the row has none. */
+  public boolean encode(
+      byte[] key, int keyFrom, int keyLength, byte[] row, int from, int length, Buffer out) {
+    out.clear();
+    frame.row(row, from, length);
+    if (predicate != null && !predicate.test(frame)) {
+      return false;
+    }
+    hasNull = false;
+    for (int i = 0; i < fields.length; i++) {
+      int start = out.length();
+      putPart(i, out);
+      hasNull |= KeyPart.isNull(out.array(), start);
+    }
+    prefixLength = out.length();
+    out.put(key, keyFrom, keyLength);
+    return true;
+  }
+
+  private void putPart(int index, Buffer out) {
+    KeyPart part = codec.part(index);
+    if (fields[index] >= 0) {
+      part.putField(frame.view(), fields[index], out);
+    } else if (part.type().isLong()) {
+      long value = values[index].evaluateLong(frame);
+      if (frame.wasNull()) {
+        part.put(null, out);
+      } else {
+        part.putLong(value, out);
+      }
+    } else {
+      part.put(values[index].evaluate(frame), out);
+    }
+  }
+
+  /** Returns the length of the parts of the entry that was encoded last. */
+  public int prefixLength() {
+    return prefixLength;
+  }
+
+  /** Returns the length of the parts of the entry at an offset. */
+  public int prefixLength(byte[] entry, int from) {
+    return codec.length(entry, from);
+  }
+
+  /** Returns whether the entry that was encoded last has a NULL part. */
+  public boolean hasNull() {
+    return hasNull;
+  }
+
+  public boolean hasNull(byte[] entry, int from) {
+    return codec.hasNull(entry, from);
+  }
+
+  public Bytes rowKey(Bytes entry) {
+    return Bytes.wrap(
+        Arrays.copyOfRange(entry.array(), prefixLength(entry.array(), 0), entry.length()));
+  }
+}

@@ -1,0 +1,91 @@
+package io.anabranch.model.row;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the fields of one stored row after another where they lie, for one thread. */
+public final class RowView {
+  /** Where each field's header starts, and last where the row ends. */
+  private final int[] starts;
+
+  /** The length of each field's value, or -1 for NULL. */
+  private final int[] lengths;
+
+  private byte[] bytes = Bytes.EMPTY.array();
+
+  public RowView(Layout layout) {
+    lengths = new int[layout.fields().size()];
+    starts = new int[lengths.length + 1];
+  }
+
+  public RowView wrap(Bytes row) {
+    return wrap(row.array(), 0, row.length());
+  }
+
+  /** Finds the fields of a row, whose bytes must stay unchanged while they are read. */
+  public RowView wrap(byte[] row, int from, int length) {
+    int end = from + length;
+    if (length == 0 || row[from] != RowFormat.VERSION) {
+      throw corrupt("is in an unknown format");
+    }
+    int at = from + 1;
+    int field = 0;
+    for (; field < lengths.length && at < end; field++) {
+      starts[field] = at;
+      int header = row[at++];
+      if (header < 0) {
+        header &= 0x7F;
+        for (int shift = 7; row[at - 1] < 0 && at < end; shift += 7) {
+          header |= (row[at++] & 0x7F) << shift;
+        }
+      }
+      lengths[field] = header - 1;
+      at += Math.max(header - 1, 0);
+    }
+    if (field < lengths.length || at != end) {
+      throw corrupt("does not match its layout");
+    }
+    starts[field] = at;
+    bytes = row;
+    return this;
+  }
+
+  private static SqlException corrupt(String how) {
+    return new SqlException(SqlState.DATA_CORRUPTED, "a stored row " + how);
+  }
+
+  public boolean isNull(int field) {
+    return lengths[field] < 0;
+  }
+
+  /** Returns a field that is not NULL, of a type that is held as a long. */
+  public long getLong(int field) {
+    return Values.readLong(bytes, valueStart(field), lengths[field]);
+  }
+
+  public @Nullable Object get(int field, Type type) {
+    return isNull(field) ? null : Values.decode(type, bytes, valueStart(field), lengths[field]);
+  }
+
+  /** Appends the fields from {@code first} to {@code last}, inclusive, to another row. */
+  public void copyFields(int first, int last, Buffer out) {
+    out.put(bytes, starts[first], starts[last + 1] - starts[first]);
+  }
+
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int valueStart(int field) {
+    return starts[field + 1] - lengths[field];
+  }
+
+  int valueLength(int field) {
+    return lengths[field];
+  }
+}

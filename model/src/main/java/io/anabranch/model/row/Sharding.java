@@ -1,0 +1,17 @@
+package io.anabranch.model.row;
+
+import com.google.common.hash.Hashing;
+import io.anabranch.model.type.Type;
+
+/** Places shard keys on shards. Stored data depends on this function, so it can never change. */
+public final class Sharding {
+  private Sharding() {}
+
+  /** Returns a value's shard. It hashes the key bytes, so an integer's width does not matter. */
+  public static int shardOf(Type type, Object value, int shards) {
+    Buffer key = new Buffer();
+    KeyPart.ascending(type).put(value, key);
+    return Hashing.consistentHash(
+        Hashing.farmHashFingerprint64().hashBytes(key.array(), 0, key.length()), shards);
+  }
+}

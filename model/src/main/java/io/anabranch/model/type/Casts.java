@@ -1,0 +1,215 @@
+package io.anabranch.model.type;
+
+import com.google.common.collect.ImmutableList;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Type.Kind;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.ZoneId;
+import java.util.EnumSet;
+import java.util.UUID;
+
+/** Which conversions between types exist, when they apply unasked, and what they give. */
+public final class Casts {
+  /** Where a conversion is allowed. Each context allows those before it too. */
+  public enum Context {
+    IMPLICIT,
+    ASSIGNMENT,
+    EXPLICIT
+  }
+
+  /** Groups of types that convert among themselves, each implicitly to those after it. */
+  public enum Category {
+    NUMBER(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.NUMERIC, Kind.REAL, Kind.DOUBLE),
+    STRING(Kind.CHAR, Kind.VARCHAR, Kind.TEXT),
+    TIME(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ),
+    OTHER;
+
+    private final ImmutableList<Kind> kinds;
+
+    Category(Kind... kinds) {
+      this.kinds = ImmutableList.copyOf(kinds);
+    }
+
+    public static Category of(Kind kind) {
+      for (Category category : values()) {
+        if (category.kinds.contains(kind)) {
+          return category;
+        }
+      }
+      return OTHER;
+    }
+
+    /** Returns whether a kind is the one that its category turns to when the choice is open. */
+    public static boolean isPreferred(Kind kind) {
+      return of(kind) != OTHER && of(kind).kinds.getLast() == kind;
+    }
+  }
+
+  private Casts() {}
+
+  public static boolean allowed(Kind from, Kind to, Context context) {
+    Category source = Category.of(from);
+    Category target = Category.of(to);
+    if (from == to || from == Kind.UNKNOWN) {
+      return true;
+    }
+    if (source == target && source != Category.OTHER) {
+      return context != Context.IMPLICIT
+          || source == Category.STRING
+          || source.kinds.indexOf(from) < source.kinds.indexOf(to);
+    }
+    if (target == Category.STRING) {
+      return context != Context.IMPLICIT;
+    }
+    return context == Context.EXPLICIT
+        && (source == Category.STRING
+            || EnumSet.of(from, to).equals(EnumSet.of(Kind.BOOLEAN, Kind.INTEGER))
+            || (from == Kind.JSONB && (to == Kind.BOOLEAN || target == Category.NUMBER)));
+  }
+
+  /** Returns whether PostgreSQL lets a session's settings decide the conversion's result. */
+  public static boolean dependsOnSession(Kind from, Kind to) {
+    boolean zoned = from == Kind.TIMESTAMPTZ || to == Kind.TIMESTAMPTZ;
+    boolean throughText =
+        Category.of(from) != Category.of(to) && (isTemporal(from) || isTemporal(to));
+    return from != to && (zoned || throughText);
+  }
+
+  private static boolean isTemporal(Kind kind) {
+    return Category.of(kind) == Category.TIME || kind == Kind.INTERVAL;
+  }
+
+  /** Returns whether every value converts, and keeps its stored bytes and its key bytes. */
+  public static boolean keepsBytes(Type from, Type to) {
+    if (from.isInteger() && to.isInteger()) {
+      return from.size() <= to.size();
+    }
+    boolean alike = from.kind() == to.kind() || (isUnpadded(from) && isUnpadded(to));
+    if (!alike || to.length() < 0 || from.equals(to)) {
+      return alike;
+    }
+    return to.kind() != Kind.CHAR
+        && from.length() >= 0
+        && from.length() <= to.length()
+        && from.scale() == to.scale();
+  }
+
+  private static boolean isUnpadded(Type type) {
+    return type.kind() == Kind.TEXT || type.kind() == Kind.VARCHAR;
+  }
+
+  /** Converts a value that is not NULL, and fits it to the new type. */
+  public static Object convert(Type from, Type to, Object value, boolean explicit, ZoneId zone) {
+    return Values.fit(
+        to,
+        from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone),
+        explicit);
+  }
+
+  private static Object changeKind(Type from, Type to, Object value, ZoneId zone) {
+    if (to.isText()) {
+      return switch (from.kind()) {
+        case BOOLEAN -> value.toString();
+        case CHAR -> Texts.unpad((String) value);
+        default -> TextFormat.format(from, value, zone);
+      };
+    }
+    return switch (from.kind()) {
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> TextFormat.parse(to, (String) value, zone);
+      case BOOLEAN -> (Boolean) value ? 1L : 0L;
+      case SMALLINT, INTEGER, BIGINT -> fromInteger((Long) value, to);
+      case NUMERIC -> fromNumeric((BigDecimal) value, to, zone);
+      case REAL, DOUBLE -> fromFloating(from, ((Number) value).doubleValue(), to);
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> fromTime(from, (Long) value, to, zone);
+      case JSONB -> fromJson((Json) value, to, zone);
+      case BYTEA, UUID, INTERVAL ->
+          throw new IllegalArgumentException("no cast from " + from + " to " + to);
+    };
+  }
+
+  private static Object fromInteger(long value, Type to) {
+    return switch (to.kind()) {
+      case BOOLEAN -> value != 0;
+      case NUMERIC -> BigDecimal.valueOf(value);
+      case REAL -> (float) value;
+      case DOUBLE -> (double) value;
+      default -> value;
+    };
+  }
+
+  private static Object fromNumeric(BigDecimal value, Type to, ZoneId zone) {
+    if (!to.isInteger()) {
+      return TextFormat.parse(to, value.toPlainString(), zone);
+    }
+    try {
+      return value.setScale(0, RoundingMode.HALF_UP).longValueExact();
+    } catch (ArithmeticException e) {
+      throw Values.outOfRange(to);
+    }
+  }
+
+  private static Object fromFloating(Type from, double value, Type to) {
+    return switch (to.kind()) {
+      case DOUBLE -> value;
+      case REAL -> (float) checkedFloating((float) value, Double.isInfinite(value), value == 0);
+      case NUMERIC -> {
+        if (!Double.isFinite(value)) {
+          throw TextFormat.numericNotFinite();
+        }
+        yield Numerics.checked(
+            new BigDecimal(
+                    value, new MathContext(TextFormat.decimalDigits(from), RoundingMode.HALF_EVEN))
+                .stripTrailingZeros());
+      }
+      default -> {
+        double rounded = Math.rint(value);
+        if (!(rounded >= -0x1p63 && rounded < 0x1p63)) {
+          throw Values.outOfRange(to);
+        }
+        yield (long) rounded;
+      }
+    };
+  }
+
+  /** Refuses a result that became infinite or zero only because it is out of range. */
+  public static double checkedFloating(double result, boolean mayBeInfinite, boolean mayBeZero) {
+    if ((Double.isInfinite(result) && !mayBeInfinite) || (result == 0 && !mayBeZero)) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value out of range: " + (result == 0 ? "underflow" : "overflow"));
+    }
+    return result;
+  }
+
+  private static long fromTime(Type from, long value, Type to, ZoneId zone) {
+    long local =
+        switch (from.kind()) {
+          case DATE -> DateTimes.timestamp(value, 0);
+          case TIMESTAMPTZ -> DateTimes.toLocal(value, zone);
+          default -> value;
+        };
+    return switch (to.kind()) {
+      case DATE -> DateTimes.dateOf(local);
+      case TIMESTAMPTZ -> DateTimes.toInstant(local, zone);
+      default -> local;
+    };
+  }
+
+  private static Object fromJson(Json value, Type to, ZoneId zone) {
+    return switch (value) {
+      case Json.Bool(boolean truth) when to.kind() == Kind.BOOLEAN -> truth;
+      case Json.Decimal(BigDecimal number) when to.kind() != Kind.BOOLEAN ->
+          fromNumeric(number, to, zone);
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "cannot cast jsonb "
+                  + (value instanceof Json.Decimal ? "numeric" : value.typeName())
+                  + " to type "
+                  + to.sqlName());
+    };
+  }
+}

@@ -1,0 +1,165 @@
+package io.anabranch.model.type;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads intervals in PostgreSQL's own style or ISO 8601's, and prints them in the first. */
+final class IntervalText {
+  private static final String NUMBER = "[+-]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20})";
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "\\G\\s*(?:(?<sign>[+-]?)(?:(?<hours>\\d{1,12}):(?<minutes>\\d\\d?)(?::(?<seconds>\\d\\d?(?:\\.\\d{0,20})?))?|(?<years>\\d{1,9})-(?<months>\\d\\d?))|(?<number>"
+              + NUMBER
+              + ")\\s*(?<unit>[a-z]*))(?![\\d.:])");
+  private static final Pattern ISO =
+      Pattern.compile(
+          "p(?=.)(?:(N)y)?(?:(N)m)?(?:(N)w)?(?:(N)d)?(?:t(?:(N)h)?(?:(N)m)?(?:(N)s)?)?"
+              .replace("N", NUMBER));
+  private static final List<TimeUnitName> ISO_UNITS =
+      List.of(
+          TimeUnitName.YEAR,
+          TimeUnitName.MONTH,
+          TimeUnitName.WEEK,
+          TimeUnitName.DAY,
+          TimeUnitName.HOUR,
+          TimeUnitName.MINUTE,
+          TimeUnitName.SECOND);
+  private static final BigDecimal SIXTY = BigDecimal.valueOf(60);
+
+  private final String original;
+  private final Set<TimeUnitName> seen = EnumSet.noneOf(TimeUnitName.class);
+  private Interval total = Interval.ZERO;
+
+  private IntervalText(String original) {
+    this.original = original;
+  }
+
+  static Interval parse(String text) {
+    try {
+      return new IntervalText(text).read(text.strip().toLowerCase(Locale.ROOT));
+    } catch (ArithmeticException e) {
+      throw fieldOverflow(text);
+    }
+  }
+
+  private Interval read(String text) {
+    Matcher iso = ISO.matcher(text);
+    if (iso.matches()) {
+      for (int i = 0; i < ISO_UNITS.size(); i++) {
+        if (iso.group(i + 1) != null) {
+          add(new BigDecimal(iso.group(i + 1)), ISO_UNITS.get(i));
+        }
+      }
+      return total;
+    }
+    boolean ago = text.endsWith(" ago");
+    String items =
+        text.substring(text.startsWith("@") ? 1 : 0, text.length() - (ago ? " ago".length() : 0))
+            .strip();
+    Matcher item = ITEM.matcher(items);
+    int end = 0;
+    while (item.find()) {
+      end = item.end();
+      addItem(item, end == items.length());
+    }
+    if (end == 0 || end < items.length()) {
+      throw invalid();
+    }
+    return ago ? total.negated() : total;
+  }
+
+  private void addItem(Matcher item, boolean last) {
+    String sign = item.group("sign");
+    if (item.group("hours") != null) {
+      BigDecimal minutes = new BigDecimal(sign + item.group("minutes"));
+      BigDecimal seconds =
+          new BigDecimal(sign + Objects.requireNonNullElse(item.group("seconds"), "0"));
+      if (minutes.abs().compareTo(SIXTY) >= 0 || seconds.abs().compareTo(SIXTY) > 0) {
+        throw fieldOverflow(original);
+      }
+      add(new BigDecimal(sign + item.group("hours")), TimeUnitName.HOUR);
+      add(minutes, TimeUnitName.MINUTE);
+      add(seconds, TimeUnitName.SECOND);
+    } else if (item.group("years") != null) {
+      add(new BigDecimal(sign + item.group("years")), TimeUnitName.YEAR);
+      add(new BigDecimal(sign + item.group("months")), TimeUnitName.MONTH);
+    } else {
+      String unit = item.group("unit").isEmpty() ? (last ? "second" : "day") : item.group("unit");
+      add(
+          new BigDecimal(item.group("number")),
+          TimeUnitName.of(unit)
+              .filter(named -> named != TimeUnitName.QUARTER)
+              .orElseThrow(this::invalid));
+    }
+  }
+
+  /** A fraction of a year rounds to months. One of a month or a day spills into the next unit. */
+  private void add(BigDecimal count, TimeUnitName unit) {
+    if (!seen.add(unit)) {
+      throw invalid();
+    }
+    Interval length = unit.length();
+    BigDecimal months = count.multiply(BigDecimal.valueOf(length.months()));
+    if (length.months() > 1) {
+      months = months.setScale(0, RoundingMode.HALF_EVEN);
+    }
+    BigDecimal days =
+        spill(months, Interval.DAYS_PER_MONTH)
+            .add(count.multiply(BigDecimal.valueOf(length.days())));
+    BigDecimal micros =
+        spill(days, DateTimes.MICROS_PER_DAY)
+            .add(count.multiply(BigDecimal.valueOf(length.micros())));
+    total =
+        total.plus(
+            new Interval(
+                months.toBigInteger().intValueExact(),
+                days.toBigInteger().intValueExact(),
+                micros.setScale(0, RoundingMode.HALF_DOWN).longValueExact()));
+  }
+
+  private static BigDecimal spill(BigDecimal amount, long factor) {
+    return amount.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(factor));
+  }
+
+  private SqlException invalid() {
+    return new SqlException(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "invalid input syntax for type interval: \"" + original + "\"");
+  }
+
+  private static SqlException fieldOverflow(String text) {
+    return new SqlException(
+        SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
+  }
+
+  static String format(Interval interval) {
+    List<String> parts = new ArrayList<>();
+    int[] amounts = {interval.months() / 12, interval.months() % 12, interval.days()};
+    String[] units = {" year", " mon", " day"};
+    String plus = "";
+    for (int i = 0; i < amounts.length; i++) {
+      if (amounts[i] != 0) {
+        parts.add(
+            (amounts[i] > 0 ? plus : "") + amounts[i] + units[i] + (amounts[i] == 1 ? "" : "s"));
+        plus = amounts[i] < 0 ? "+" : "";
+      }
+    }
+    if (interval.micros() != 0 || parts.isEmpty()) {
+      parts.add(
+          DateTimeText.appendClock(
+                  new StringBuilder(interval.micros() < 0 ? "-" : plus), interval.micros())
+              .toString());
+    }
+    return String.join(" ", parts);
+  }
+}

@@ -1,0 +1,90 @@
+package io.anabranch.model.type;
+
+import com.google.common.base.Utf8;
+import com.google.common.collect.ImmutableSortedMap;
+import io.anabranch.base.Bytes;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/** A jsonb value. Its {@code toString} is the text that PostgreSQL prints. */
+public sealed interface Json {
+
+  /** Shorter keys come first, as in PostgreSQL. */
+  Comparator<String> KEY_ORDER =
+      Comparator.<String>comparingInt(Utf8::encodedLength).thenComparing(Texts::compare);
+
+  /** JSON's null, which is not SQL's. */
+  record Null() implements Json {
+    @Override
+    public String toString() {
+      return "null";
+    }
+  }
+
+  /** A string. */
+  record Text(String value) implements Json {
+    @Override
+    public String toString() {
+      return JsonText.quote(value);
+    }
+  }
+
+  /** A number. */
+  record Decimal(BigDecimal value) implements Json {
+    @Override
+    public String toString() {
+      return value.toPlainString();
+    }
+  }
+
+  /** True or false. */
+  record Bool(boolean value) implements Json {
+    @Override
+    public String toString() {
+      return Boolean.toString(value);
+    }
+  }
+
+  /** An array. */
+  record Array(List<Json> elements) implements Json {
+    @Override
+    public String toString() {
+      return JsonText.format(this);
+    }
+  }
+
+  /** An object. Its members are kept in {@link #KEY_ORDER}. */
+  record Members(Map<String, Json> members) implements Json {
+    public Members {
+      members = ImmutableSortedMap.copyOf(members, KEY_ORDER);
+    }
+
+    @Override
+    public String toString() {
+      return JsonText.format(this);
+    }
+  }
+
+  static Json parse(String text) {
+    return JsonText.parse(text);
+  }
+
+  /** Returns the word that jsonb_typeof gives. */
+  default String typeName() {
+    return switch (this) {
+      case Null _ -> "null";
+      case Text _ -> "string";
+      case Decimal _ -> "number";
+      case Bool _ -> "boolean";
+      case Array _ -> "array";
+      case Members _ -> "object";
+    };
+  }
+
+  /** Returns prefix-free bytes that sort as PostgreSQL sorts jsonb. */
+  default Bytes sortKey() {
+    return JsonOrder.key(this);
+  }
+}

@@ -1,0 +1,43 @@
+package io.anabranch.model.type;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.nio.charset.StandardCharsets;
+
+/** Text as SQL sees it: a sequence of code points, without NUL, in the order of its UTF-8 bytes. */
+public final class Texts {
+  private static final CharMatcher PADDING = CharMatcher.is(' ');
+
+  private Texts() {}
+
+  /** Decodes a client's bytes, refusing what is not text. */
+  public static String fromUtf8(byte[] bytes, int from, int length) {
+    String text = new String(bytes, from, length, StandardCharsets.UTF_8);
+    if (!Utf8.isWellFormed(bytes, from, length) || text.indexOf(0) >= 0) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+    }
+    return text;
+  }
+
+  public static int length(String text) {
+    return text.codePointCount(0, text.length());
+  }
+
+  /** Drops the trailing spaces, which mean nothing in char(n). */
+  public static String unpad(String text) {
+    return PADDING.trimTrailingFrom(text);
+  }
+
+  static int compare(String left, String right) {
+    int shared = Math.min(left.length(), right.length());
+    for (int i = 0; i < shared; i++) {
+      if (left.charAt(i) != right.charAt(i)) {
+        return Integer.compare(left.codePointAt(i), right.codePointAt(i));
+      }
+    }
+    return Integer.compare(left.length(), right.length());
+  }
+}

@@ -1,0 +1,169 @@
+package io.anabranch.model.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * The stored form, the order and the limits of values.
+ *
+ * <p>A boolean is a {@link Boolean}. Every integer is a {@link Long}, as is a date (days since
+ * 2000-01-01) and a timestamp (microseconds since then). A numeric is a {@link BigDecimal} whose
+ * scale is not negative. The others are {@link Float}, {@link Double}, {@link String}, {@link
+ * Bytes}, {@link UUID}, {@link Json} and {@link Interval}. NULL is null.
+ */
+public final class Values {
+  private Values() {}
+
+  /** Returns the stored form. An integer's does not depend on its type's width. */
+  public static Bytes encode(Type type, Object value) {
+    return Bytes.wrap(
+        switch (type.kind()) {
+          case BOOLEAN -> new byte[] {(byte) ((Boolean) value ? 1 : 0)};
+          case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> {
+            long number = (Long) value;
+            byte[] bytes = new byte[longWidth(number)];
+            writeLong(number, bytes, 0, bytes.length);
+            yield bytes;
+          }
+          case NUMERIC -> {
+            BigDecimal number = (BigDecimal) value;
+            byte[] digits = number.unscaledValue().toByteArray();
+            yield ByteBuffer.allocate(Short.BYTES + digits.length)
+                .putShort((short) number.scale())
+                .put(digits)
+                .array();
+          }
+          case TEXT, VARCHAR, CHAR, UNKNOWN, JSONB -> value.toString().getBytes(UTF_8);
+          case REAL, DOUBLE, BYTEA, UUID, INTERVAL -> BinaryFormat.format(type, value);
+        });
+  }
+
+  public static Object decode(Type type, Bytes stored) {
+    return decode(type, stored.array(), 0, stored.length());
+  }
+
+  public static Object decode(Type type, byte[] bytes, int from, int length) {
+    return switch (type.kind()) {
+      case BOOLEAN -> bytes[from] != 0;
+      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> readLong(bytes, from, length);
+      case NUMERIC ->
+          new BigDecimal(
+              new BigInteger(bytes, from + Short.BYTES, length - Short.BYTES),
+              (int) readLong(bytes, from, Short.BYTES));
+      case TEXT, VARCHAR, CHAR, UNKNOWN -> new String(bytes, from, length, UTF_8);
+      case JSONB -> Json.parse(new String(bytes, from, length, UTF_8));
+      case REAL, DOUBLE, BYTEA, UUID, INTERVAL ->
+          BinaryFormat.parse(type, Arrays.copyOfRange(bytes, from, from + length));
+    };
+  }
+
+  /** Returns the fewest bytes that hold a number in two's complement. Zero takes none. */
+  public static int longWidth(long value) {
+    return value == 0
+        ? 0
+        : (Long.SIZE - Long.numberOfLeadingZeros(value ^ (value >> 63))) / Byte.SIZE + 1;
+  }
+
+  /** Writes a number's low bytes, the most significant first. */
+  public static void writeLong(long value, byte[] bytes, int from, int width) {
+    for (int i = width - 1; i >= 0; i--, value >>= Byte.SIZE) {
+      bytes[from + i] = (byte) value;
+    }
+  }
+
+  public static long readLong(byte[] bytes, int from, int width) {
+    long value = width == 0 ? 0 : bytes[from];
+    for (int i = 1; i < width; i++) {
+      value = (value << Byte.SIZE) | (bytes[from + i] & 0xFF);
+    }
+    return value;
+  }
+
+  /** Compares two values as SQL's operators and encoded keys do. */
+  public static int compare(Type type, Object left, Object right) {
+    return switch (type.kind()) {
+      case BOOLEAN -> Boolean.compare((Boolean) left, (Boolean) right);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+          Long.compare((Long) left, (Long) right);
+      case NUMERIC -> ((BigDecimal) left).compareTo((BigDecimal) right);
+      // Adding zero turns -0 into 0, which SQL holds equal.
+      case REAL, DOUBLE ->
+          Double.compare(((Number) left).doubleValue() + 0.0, ((Number) right).doubleValue() + 0.0);
+      case TEXT, VARCHAR, UNKNOWN -> Texts.compare((String) left, (String) right);
+      case CHAR -> Texts.compare(Texts.unpad((String) left), Texts.unpad((String) right));
+      case BYTEA -> ((Bytes) left).compareTo((Bytes) right);
+      case UUID -> encode(type, left).compareTo(encode(type, right));
+      case JSONB -> ((Json) left).sortKey().compareTo(((Json) right).sortKey());
+      case INTERVAL -> ((Interval) left).span().compareTo(((Interval) right).span());
+    };
+  }
+
+  /**
+   * Rounds, pads or refuses a value so that it obeys the type's width, length and scale.
+   *
+   * @param explicit whether text that is too long is cut short, as in a cast, and not refused
+   */
+  public static Object fit(Type type, Object value, boolean explicit) {
+    if (type.isInteger()) {
+      return fitInteger(type, (Long) value);
+    }
+    if (type.length() < 0) {
+      return value;
+    }
+    return switch (type.kind()) {
+      case NUMERIC -> fitNumeric(type, (BigDecimal) value);
+      case VARCHAR, CHAR -> fitText(type, (String) value, explicit);
+      case TIMESTAMP, TIMESTAMPTZ -> DateTimes.round((Long) value, type.length());
+      default -> value;
+    };
+  }
+
+  public static long fitInteger(Type type, long value) {
+    if (longWidth(value) > type.size()) {
+      throw outOfRange(type);
+    }
+    return value;
+  }
+
+  public static SqlException outOfRange(Type type) {
+    return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, type.sqlName() + " out of range");
+  }
+
+  private static BigDecimal fitNumeric(Type type, BigDecimal value) {
+    BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (rounded.precision() > type.length()) {
+      int digits = type.length() - type.scale();
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "numeric field overflow",
+          "A field with precision %d, scale %d must round to an absolute value less than %s."
+              .formatted(type.length(), type.scale(), digits == 0 ? "1" : "10^" + digits),
+          null);
+    }
+    return rounded;
+  }
+
+  private static String fitText(Type type, String value, boolean explicit) {
+    int length = Texts.length(value);
+    if (length <= type.length()) {
+      return type.kind() == Type.Kind.CHAR && length < type.length()
+          ? value + " ".repeat(type.length() - length)
+          : value;
+    }
+    int end = value.offsetByCodePoints(0, type.length());
+    if (!explicit && Texts.unpad(value).length() > end) {
+      throw new SqlException(
+          SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type.sqlName());
+    }
+    return value.substring(0, end);
+  }
+}
