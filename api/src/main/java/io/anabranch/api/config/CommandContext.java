@@ -1,0 +1,38 @@
+package io.anabranch.api.config;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.Operation;
+import java.nio.file.Path;
+
+/** What the command line gives to a command of another module, as picocli's parent command. */
+public interface CommandContext {
+  /** A cluster on this machine. Closing it, or Ctrl-C, stops it and deletes its folder. */
+  interface TemporaryCluster extends AutoCloseable {
+    ApiClient client();
+
+    Path folder();
+
+    @Override
+    void close();
+  }
+
+  /** A progress bar on standard error, which is a line now and then if that is not a terminal. */
+  interface Progress extends AutoCloseable {
+    /** Shows the work done so far. A total of 0 is unknown; a new activity starts a new bar. */
+    void update(String activity, long done, long total, Operation.Unit unit);
+
+    @Override
+    void close();
+  }
+
+  /** Returns a client of the cluster that {@code --dir} or {@code --server} names. */
+  ApiClient client();
+
+  /** Whether standard output must be one JSON document. */
+  boolean json();
+
+  Progress progress();
+
+  /** Starts a cluster in a new folder and on free ports, and returns when it is ready. */
+  TemporaryCluster startTemporary(int shards, int replicas, int nodes);
+}
