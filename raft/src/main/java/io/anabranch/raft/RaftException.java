@@ -6,7 +6,7 @@ public final class RaftException extends RuntimeException {
   public enum Reason {
     /** The command was not logged and never will be. */
     NOT_LEADER,
-    /** The command was not logged: it is too large, or too much is in flight. */
+    /** The command was not logged: it is larger than {@link RaftGroup#MAX_COMMAND_BYTES}. */
     OVERLOADED,
     /** Leadership ended after the command was logged. The next leader may commit it. */
     OUTCOME_UNKNOWN

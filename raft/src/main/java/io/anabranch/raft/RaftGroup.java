@@ -13,9 +13,9 @@ public interface RaftGroup<R> extends AutoCloseable {
 
   /**
    * Logs a command if this replica still leads in the term. Commands proposed from one thread are
-   * logged in that order, and once one fails, every later one of that term fails too, unless the
-   * failure is {@link RaftException.Reason#OVERLOADED}. Completes just after the call of {@link
-   * StateMachine#apply} that applied it.
+   * logged in that order, and once one fails, every later one of that term fails too. The proposer
+   * bounds how much it keeps in flight. Futures complete in log order, in the same task as the call
+   * of {@link StateMachine#apply} that applied them.
    */
   CompletableFuture<R> propose(long term, Bytes command);
 

@@ -1,0 +1,129 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.log.Position;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a replica joins and leaves its group: the messages of the restart gate and of stop tokens.
+ */
+final class Admission {
+  private final Replica replica;
+  private final RestartGate gate;
+  private final StopTokens tokens = new StopTokens();
+  private final long life;
+  private boolean admitted;
+  private boolean left;
+  private int leaderlessTicks;
+  private CompletableFuture<Void> tokenSaved = new CompletableFuture<>();
+
+  Admission(Replica replica) {
+    this.replica = replica;
+    gate = new RestartGate(replica.config, replica.scheduler.random());
+    life = replica.scheduler.random().nextLong();
+    admitted = gate.informed();
+  }
+
+  /** Returns whether the replica may answer Raft's own messages. */
+  boolean participates() {
+    return admitted && !left;
+  }
+
+  boolean isOpen() {
+    return gate.isOpen(replica.log.last());
+  }
+
+  boolean mayVoteFor(Position candidate) {
+    return gate.mayVoteFor(candidate, replica.log.last());
+  }
+
+  boolean mayStand() {
+    return gate.mayStand(replica.log.last());
+  }
+
+  String reason() {
+    return gate.reason();
+  }
+
+  void tick() {
+    if (isOpen() || left || replica.liveLeader() != null) {
+      leaderlessTicks = 0;
+      return;
+    }
+    if (++leaderlessTicks % Ticks.SECOND == 0) {
+      gate.askAgain();
+    }
+    probe();
+  }
+
+  private void probe() {
+    var probe = new Probe(gate.nonce(), admitted ? null : replica.log.ballot().stopToken());
+    gate.unheard().forEach(peer -> replica.send(peer, probe));
+  }
+
+  void answer(NodeId peer, Probe probe) {
+    replica.send(
+        peer,
+        new Report(
+            probe.nonce(),
+            life,
+            replica.term(),
+            replica.log.last(),
+            admitted,
+            replica.leads(),
+            tokens.redeem(peer, probe.stopToken())));
+  }
+
+  void hear(NodeId peer, Report report) {
+    long nonce = gate.nonce();
+    gate.hear(peer, report);
+    if (gate.nonce() != nonce) {
+      probe();
+    }
+    admit(!report.vouches());
+  }
+
+  void override() {
+    gate.override();
+    admit(true);
+  }
+
+  private void admit(boolean mayHaveVoted) {
+    if (!admitted && !left && gate.informed()) {
+      admitted = true;
+      replica.admitted(gate.highestTerm(), mayHaveVoted);
+    }
+  }
+
+  /**
+   * Stops taking part, and leaves a stop token with a peer if it can. Completes within a few ticks.
+   */
+  CompletableFuture<Void> leave(@Nullable NodeId holder) {
+    left = true;
+    if (holder == null || !isOpen() || replica.config.members().size() != StopTokens.GROUP_SIZE) {
+      return CompletableFuture.completedFuture(null);
+    }
+    replica.log.whenDurable(() -> replica.send(holder, new HoldToken(life)));
+    replica.strand.schedule(
+        Ticks.LENGTH.multipliedBy(Ticks.ALIVE), () -> tokenSaved.complete(null));
+    return tokenSaved;
+  }
+
+  void hold(NodeId peer, HoldToken request) {
+    tokens.hold(peer, request.token());
+    replica.send(peer, new TokenHeld(request.token()));
+  }
+
+  /**
+   * Saved only once the peer holds it: a token that arrived after the next start would never be
+   * spent.
+   */
+  void held(TokenHeld answer) {
+    if (left && answer.token() == life) {
+      replica.log.save(replica.log.ballot().withStopToken(life));
+      replica.log.whenDurable(() -> tokenSaved.complete(null));
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.raft.RaftException.Reason;
+import io.anabranch.raft.StateMachine.Command;
+import io.anabranch.raft.log.Entry;
+import io.anabranch.raft.log.RaftLog;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Feeds committed commands to the state machine, one batch at a time, and answers proposals and
+ * read barriers. Everything reaches the machine's loop from the strand, which fixes its order.
+ */
+final class Applier<R> {
+  /** So many entries take a moment to apply. */
+  static final int SMALL_BACKLOG = 10_000;
+
+  private record Proposal<R>(long index, CompletableFuture<R> result) {}
+
+  private record Reads(long index, List<CompletableFuture<Void>> barriers) {}
+
+  private final StateMachine<R> machine;
+  private final Loop loop;
+  private final Executor strand;
+  private final RaftLog log;
+  private Runnable onProgress = () -> {};
+  private final List<Bytes> fragments = new ArrayList<>();
+  private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
+  private final Deque<Reads> reads = new ArrayDeque<>();
+
+  /** Commands taken from the log, through {@link #cursor}, and not applied yet. */
+  private List<Command> ready = new ArrayList<>();
+
+  private long cursor;
+  private long applied;
+  private long limit;
+
+  private boolean busy;
+  private boolean stalled;
+  private boolean resumed;
+  private boolean discarded;
+  private int installs;
+  private long leadTerm;
+  private long leadFrom = Long.MAX_VALUE;
+  private boolean serving;
+
+  Applier(StateMachine<R> machine, Loop loop, Executor strand, RaftLog log, long applied) {
+    this.machine = machine;
+    this.loop = loop;
+    this.strand = strand;
+    this.log = log;
+
+    this.applied = applied;
+    cursor = applied;
+  }
+
+  long appliedIndex() {
+    return applied;
+  }
+
+  /** Returns whether every command through the index is applied. */
+  boolean reached(long index) {
+    return !discarded && cursor >= index && (ready.isEmpty() || ready.getFirst().index() > index);
+  }
+
+  boolean stalled() {
+    return stalled;
+  }
+
+  /** Returns whether the log cannot take the state further. */
+  boolean needsSnapshot() {
+    return discarded || cursor < log.oldestIndex();
+  }
+
+  /** Returns whether the machine has been told that it leads. */
+  boolean serving() {
+    return serving;
+  }
+
+  void onProgress(Runnable listener) {
+    onProgress = listener;
+  }
+
+  void applyThrough(long index) {
+    limit = index;
+    pump();
+  }
+
+  void resume() {
+    resumed = true;
+    pump();
+  }
+
+  /** Applies nothing more until a snapshot is installed. */
+  void discard() {
+    discarded = true;
+  }
+
+  private void pump() {
+    while (!busy
+        && !discarded
+        && ready.isEmpty()
+        && cursor < limit
+        && cursor >= log.oldestIndex()) {
+      List<Entry> entries = log.cached(cursor + 1, limit);
+      if (entries.isEmpty()) {
+        readFromDisk();
+      } else {
+        take(entries);
+      }
+    }
+    if (!busy && !discarded && !ready.isEmpty() && (!stalled || resumed)) {
+      dispatch();
+    }
+    if (!serving && reached(leadFrom)) {
+      serving = true;
+      long term = leadTerm;
+      loop.execute(() -> machine.startLeading(term));
+    }
+    while (!reads.isEmpty() && reached(reads.element().index())) {
+      var barriers = reads.remove().barriers();
+      loop.execute(() -> barriers.forEach(barrier -> barrier.complete(null)));
+    }
+  }
+
+  private void readFromDisk() {
+    busy = true;
+    int generation = installs;
+    // The disk may hold uncommitted entries beyond the limit, which could be replaced meanwhile.
+    long wanted = limit - cursor;
+    log.read(
+        cursor + 1,
+        entries -> {
+          if (generation == installs) {
+            busy = false;
+            take(entries.subList(0, (int) Math.min(entries.size(), wanted)));
+            pump();
+          }
+        });
+  }
+
+  private void take(List<Entry> entries) {
+    for (Entry entry : entries) {
+      cursor++;
+      switch (entry.kind()) {
+        case TERM_START -> fragments.clear();
+        case FRAGMENT -> fragments.add(entry.data());
+        case COMMAND -> ready.add(new Command(cursor, entry.term(), joinFragments(entry.data())));
+      }
+    }
+  }
+
+  private Bytes joinFragments(Bytes last) {
+    if (fragments.isEmpty()) {
+      return last;
+    }
+    fragments.add(last);
+    var whole = ByteBuffer.allocate(fragments.stream().mapToInt(Bytes::length).sum());
+    fragments.forEach(fragment -> whole.put(fragment.array()));
+    fragments.clear();
+    return Bytes.wrap(whole.array());
+  }
+
+  private void dispatch() {
+    busy = true;
+    resumed = false;
+    int generation = installs;
+    List<Command> commands = Collections.unmodifiableList(ready);
+    // While this replica serves, every command is one of its own proposals, in the same order.
+    List<Proposal<R>> own = proposals.stream().limit(commands.size()).toList();
+    loop.execute(() -> {
+      List<R> results = machine.apply(commands);
+      int count = results.size();
+      for (int i = 0; i < Math.min(count, own.size()); i++) {
+        own.get(i).result().complete(results.get(i));
+      }
+      strand.execute(() -> {
+        if (generation == installs) {
+          finished(count);
+        }
+      });
+    });
+  }
+
+  private void finished(int count) {
+    busy = false;
+    stalled = count < ready.size();
+    if (count > 0) {
+      applied = ready.get(count - 1).index();
+    }
+    ready = new ArrayList<>(ready.subList(count, ready.size()));
+    while (!proposals.isEmpty() && proposals.element().index() <= applied) {
+      proposals.remove();
+    }
+    pump();
+    onProgress.run();
+  }
+
+  void expect(long index, CompletableFuture<R> result) {
+    proposals.add(new Proposal<>(index, result));
+  }
+
+  void completeWhenApplied(long index, List<CompletableFuture<Void>> barriers) {
+    reads.add(new Reads(index, barriers));
+    pump();
+  }
+
+  void leadFrom(long term, long firstIndex) {
+    leadTerm = term;
+    leadFrom = firstIndex;
+  }
+
+  /**
+   * Fails all that waits. Proposals after {@code lastLogged} were held back, so no peer saw them.
+   */
+  void stopLeading(long lastLogged, List<CompletableFuture<Void>> unconfirmed) {
+    leadFrom = Long.MAX_VALUE;
+    if (!serving) {
+      return;
+    }
+    serving = false;
+    var barriers = new ArrayList<>(unconfirmed);
+    reads.forEach(waiting -> barriers.addAll(waiting.barriers()));
+    reads.clear();
+    var unfinished = List.copyOf(proposals);
+    proposals.clear();
+
+    var notLeader = new RaftException(Reason.NOT_LEADER, "this replica no longer leads");
+    var unknown =
+        new RaftException(
+            Reason.OUTCOME_UNKNOWN,
+            "the leader changed before the write was known to be committed");
+    loop.execute(() -> {
+      machine.stopLeading();
+      unfinished.forEach(proposal ->
+          proposal
+              .result()
+              .completeExceptionally(proposal.index() <= lastLogged ? unknown : notLeader));
+      barriers.forEach(barrier -> barrier.completeExceptionally(notLeader));
+    });
+  }
+
+  /** Replaces the state with a checkpoint taken at the index. */
+  CompletableFuture<Void> install(Path folder, long index, Runnable then) {
+    installs++;
+    return CompletableFuture.supplyAsync(() -> machine.install(folder), loop)
+        .thenCompose(installing -> installing)
+        .thenRunAsync(
+            () -> {
+              fragments.clear();
+              ready = new ArrayList<>();
+              applied = index;
+              cursor = index;
+              busy = false;
+              stalled = false;
+              discarded = false;
+              then.run();
+            },
+            strand);
+  }
+}

@@ -1,0 +1,102 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.log.Entry;
+import io.anabranch.raft.log.Position;
+import io.anabranch.raft.log.RaftLog;
+import java.util.List;
+
+/** A replica's time as the follower of one leader in one term. */
+final class Following {
+  final NodeId leader;
+  private final Replica replica;
+  private final RaftLog log;
+  private long serial;
+  private long held;
+  private long reported;
+  private long leaderCommit;
+  private boolean beyondLog;
+
+  Following(Replica replica, NodeId leader) {
+    this.replica = replica;
+    this.leader = leader;
+    log = replica.log;
+  }
+
+  /** Returns whether the entries that this replica lacks are gone from the leader's log. */
+  boolean beyondLog() {
+    return beyondLog;
+  }
+
+  long leaderCommit() {
+    return leaderCommit;
+  }
+
+  void append(Append message) {
+    serial = Math.max(serial, message.serial());
+    leaderCommit = Math.max(leaderCommit, message.commit());
+    Position previous = message.previous();
+    // What was trimmed was committed, so it matches.
+    boolean matches = previous.index() < log.terms().baseIndex() || log.terms().contains(previous);
+    beyondLog = !matches && message.oldest();
+    if (!matches) {
+      replica.send(leader, new Rejected(message.term(), message.serial(), hint(previous.index())));
+      return;
+    }
+    boolean written = store(previous.index(), message.entries());
+    held = Math.max(held, previous.index() + message.entries().size());
+    replica.commit(Math.min(leaderCommit, held));
+    if (!written) {
+      acknowledge();
+    }
+  }
+
+  /** Skips the whole of a conflicting term, but none of what is known to be committed. */
+  private long hint(long mismatch) {
+    if (mismatch > log.last().index()) {
+      return log.last().index();
+    }
+    long committed = Math.max(replica.commitIndex(), replica.applier.appliedIndex());
+    long beforeTerm = log.terms().termStart(mismatch) - 1;
+    return committed < mismatch ? Math.max(beforeTerm, committed) : beforeTerm;
+  }
+
+  private boolean store(long previous, List<Entry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      long index = previous + 1 + i;
+      if (index > log.terms().baseIndex()
+          && !log.terms().contains(new Position(entries.get(i).term(), index))) {
+        if (index <= log.last().index()) {
+          replica.dropLogFrom(index);
+        }
+        log.append(entries.subList(i, entries.size()));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void synced() {
+    if (Math.min(held, log.syncedIndex()) > reported) {
+      acknowledge();
+    }
+  }
+
+  void installed() {
+    beyondLog = false;
+  }
+
+  private void acknowledge() {
+    reported = Math.min(held, log.syncedIndex());
+    replica.send(
+        leader,
+        new Accepted(
+            replica.term(),
+            serial,
+            held,
+            reported,
+            replica.applier.appliedIndex(),
+            replica.fitness()));
+  }
+}

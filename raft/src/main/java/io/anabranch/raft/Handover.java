@@ -1,0 +1,111 @@
+package io.anabranch.raft;
+
+import io.anabranch.raft.RaftMessage.*;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes leadership on: when asked, when this leader cannot apply or write and a peer can, and when
+ * the preferred leader has been steady. New proposals wait meanwhile, and those in flight finish.
+ */
+final class Handover {
+  private final Replica replica;
+  private final Leadership leadership;
+  private final List<Pipeline> pipelines;
+  private @Nullable Pipeline successor;
+  private boolean invited;
+  private int ticksLeft;
+  private int troubledTicks;
+  private int preferredTicks;
+  private long commitAtLastTick;
+
+  Handover(Replica replica, Leadership leadership, List<Pipeline> pipelines) {
+    this.replica = replica;
+    this.leadership = leadership;
+    this.pipelines = pipelines;
+  }
+
+  boolean underWay() {
+    return successor != null;
+  }
+
+  /**
+   * Starts with the best placed peer that the filter allows, and returns whether one is under way.
+   */
+  boolean start(Predicate<Pipeline> allowed) {
+    if (successor == null) {
+      successor =
+          pipelines.stream()
+              .filter(Pipeline::flowing)
+              .filter(allowed)
+              .min(
+                  Comparator.comparing(Pipeline::fitness)
+                      .thenComparing(peer -> !keepsUp(peer))
+                      .thenComparing(peer -> !isPreferred(peer))
+                      .thenComparingLong(peer -> -peer.match()))
+              .orElse(null);
+      invited = false;
+      ticksLeft = Ticks.HANDOVER;
+      if (successor != null) {
+        // Brings its commit index up to date, so that it has little to apply once elected.
+        successor.heartbeat();
+        advance();
+      }
+    }
+    return underWay();
+  }
+
+  void advance() {
+    long last = replica.log.last().index();
+    if (successor != null
+        && !invited
+        && successor.match() == last
+        && (replica.applier.reached(last) || troubledTicks >= Ticks.STALL)) {
+      invited = true;
+      replica.send(successor.peer, new TakeOver(replica.term()));
+    }
+  }
+
+  void tick() {
+    boolean troubled = replica.fitness() != Fitness.READY || !replica.applier.serving();
+    troubledTicks = troubled ? troubledTicks + 1 : 0;
+    boolean steady =
+        pipelines.stream()
+            .anyMatch(
+                peer -> isPreferred(peer) && keepsUp(peer) && peer.fitness() == Fitness.READY);
+    preferredTicks = steady ? preferredTicks + 1 : 0;
+    if (successor != null) {
+      if (--ticksLeft == 0) {
+        successor = null;
+        preferredTicks = 0;
+        leadership.releaseHeldBack();
+      }
+    } else if (troubledTicks >= Ticks.STALL) {
+      start(this::doesBetter);
+    } else if (preferredTicks >= Ticks.PREFERRED_STEADY && !replica.snapshots.lending()) {
+      start(this::isPreferred);
+    }
+    advance();
+    commitAtLastTick = replica.commitIndex();
+  }
+
+  /** A peer that is not stalled may just not have reached the command that stalls this leader. */
+  private boolean doesBetter(Pipeline peer) {
+    Fitness own = replica.fitness();
+    return own.compareTo(Fitness.STALLED) > 0
+        ? peer.fitness().compareTo(own) < 0
+        : peer.fitness() == Fitness.READY && peer.applied() > replica.applier.appliedIndex();
+  }
+
+  private boolean keepsUp(Pipeline peer) {
+    return peer.flowing()
+        && peer.match() >= commitAtLastTick - Applier.SMALL_BACKLOG
+        && peer.applied() >= replica.applier.appliedIndex() - Applier.SMALL_BACKLOG;
+  }
+
+  private boolean isPreferred(Pipeline peer) {
+    return peer.peer.equals(replica.config.preferredLeader());
+  }
+}

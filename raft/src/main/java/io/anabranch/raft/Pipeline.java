@@ -1,0 +1,175 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.log.Entry;
+import io.anabranch.raft.log.RaftLog;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** A leader's stream of entries to one follower, and what it knows of that follower. */
+final class Pipeline {
+  private static final int WINDOW = 8;
+
+  final NodeId peer;
+  private final Replica replica;
+  private final Leadership leadership;
+  private final RaftLog log;
+
+  /** The last index of each message that is not yet synced there. */
+  private final Deque<Long> inFlight = new ArrayDeque<>();
+
+  private long sent;
+  private long match;
+  private long answeredSerial;
+  private long rewoundAtSerial;
+  private long applied;
+  private Fitness fitness = Fitness.NEEDS_SNAPSHOT;
+  private boolean probing;
+  private boolean reading;
+  private int silentTicks;
+  private int idleTicks;
+
+  Pipeline(Replica replica, Leadership leadership, NodeId peer) {
+    this.replica = replica;
+    this.leadership = leadership;
+    this.peer = peer;
+    log = replica.log;
+    sent = log.last().index();
+  }
+
+  long match() {
+    return match;
+  }
+
+  long answeredSerial() {
+    return answeredSerial;
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  Fitness fitness() {
+    return fitness;
+  }
+
+  boolean heardWithin(int ticks) {
+    return silentTicks < ticks;
+  }
+
+  /** Returns whether the follower is alive and taking entries. */
+  boolean flowing() {
+    return !probing && heardWithin(Ticks.ALIVE) && answeredSerial > 0;
+  }
+
+  /** Returns the index after which this follower could still use the log. */
+  long needsAfter() {
+    return heardWithin(Ticks.SNAPSHOT_LEASE) && !probing ? match : Long.MAX_VALUE;
+  }
+
+  void tick() {
+    silentTicks++;
+    if (++idleTicks >= Ticks.HEARTBEAT) {
+      heartbeat();
+    }
+  }
+
+  /** It names the last entry sent, so it also uncovers a lost message or a rolled-back disk. */
+  void heartbeat() {
+    if (sent < log.oldestIndex()) {
+      rewind(sent);
+    }
+    send(List.of());
+  }
+
+  void pump() {
+    while (!probing
+        && !reading
+        && inFlight.size() < WINDOW
+        && sent < log.last().index()
+        && sent >= log.oldestIndex()) {
+      List<Entry> entries = log.cached(sent + 1, log.last().index());
+      if (entries.isEmpty()) {
+        readAndSend();
+      } else {
+        send(entries);
+      }
+    }
+  }
+
+  private void readAndSend() {
+    long previous = sent;
+    reading = true;
+    log.read(
+        previous + 1,
+        entries -> {
+          reading = false;
+          if (!leadership.ended()) {
+            if (!probing && sent == previous && sent >= log.oldestIndex()) {
+              send(entries);
+            }
+            pump();
+          }
+        });
+  }
+
+  private void send(List<Entry> entries) {
+    replica.send(
+        peer,
+        new Append(
+            replica.term(),
+            leadership.nextSerial(),
+            log.terms().at(sent),
+            entries,
+            replica.commitIndex(),
+            sent == log.oldestIndex()));
+    idleTicks = 0;
+    if (!entries.isEmpty()) {
+      sent += entries.size();
+      inFlight.add(sent);
+    }
+  }
+
+  void accepted(Accepted answer) {
+    heard(answer.serial());
+    if (answer.serial() <= rewoundAtSerial) {
+      return;
+    }
+    applied = answer.applied();
+    fitness = answer.fitness();
+    match = Math.max(match, answer.synced());
+    sent = Math.max(sent, answer.held());
+    probing = false;
+    while (!inFlight.isEmpty() && inFlight.element() <= match) {
+      inFlight.remove();
+    }
+    pump();
+  }
+
+  void rejected(Rejected answer) {
+    heard(answer.serial());
+    if (answer.serial() > rewoundAtSerial) {
+      long before = sent;
+      // The follower may have come back with an old disk, so even what it acknowledged is in doubt.
+      match = Math.min(match, answer.hint());
+      rewind(Math.min(answer.hint(), sent));
+      if (sent < before) {
+        heartbeat();
+      }
+    }
+  }
+
+  private void heard(long serial) {
+    silentTicks = 0;
+    answeredSerial = Math.max(answeredSerial, serial);
+  }
+
+  private void rewind(long index) {
+    sent = Math.max(index, log.oldestIndex());
+    probing = true;
+    inFlight.clear();
+    rewoundAtSerial = leadership.nextSerial();
+  }
+}

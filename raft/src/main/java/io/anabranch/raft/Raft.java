@@ -1,0 +1,197 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.net.Transport;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.raft.RaftException.Reason;
+import io.anabranch.raft.log.Disk;
+import io.anabranch.raft.log.Entry;
+import io.anabranch.raft.log.FolderDisk;
+import io.anabranch.raft.log.RaftLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** Opens a replica, and carries calls and messages from any thread onto its strand. */
+public final class Raft<R> implements RaftGroup<R> {
+  private final RaftConfig config;
+  private final Scheduler scheduler;
+  private final Loop machineLoop;
+  private final Loop timers;
+  private final Strand strand;
+  private final Applier<R> applier;
+  private final Replica replica;
+  private final List<Transport.Registration> registrations;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /**
+   * Recovers the log, which blocks, and joins the group. The state machine's callbacks may start
+   * before this returns, unless it is called on the machine's loop. A new group starts once all its
+   * members are up.
+   */
+  public static <R> RaftGroup<R> open(
+      RaftConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Loop loop,
+      StateMachine<R> machine) {
+    try {
+      return new Raft<>(
+          config,
+          transport,
+          scheduler,
+          loop,
+          machine,
+          new FolderDisk(config.folder().resolve("log")));
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot open the log in " + config.folder() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Opens a replica whose log lies on the given disk, as a simulation does. */
+  public Raft(
+      RaftConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Loop loop,
+      StateMachine<R> machine,
+      Disk disk)
+      throws IOException {
+    this.config = config;
+    this.scheduler = scheduler;
+    machineLoop = loop;
+    DurableFiles.delete(SnapshotLender.outgoing(config));
+    timers = scheduler.loop("raft-timers-" + config.group());
+    strand = new Strand(timers);
+    long applied = machine.appliedIndex();
+    var log = new RaftLog(disk, config, scheduler, strand, applied);
+    var files =
+        new FileTransfer(transport, scheduler, FileTransfer.Purpose.SNAPSHOT, config.group());
+    applier = new Applier<>(machine, loop, strand, log, applied);
+    replica = new Replica(config, transport, scheduler, strand, log, applier, machine, files);
+    Set<NodeKind> kinds = NodeKind.ANY;
+    registrations =
+        List.of(
+            transport.receive(config.group(), RaftMessage.class, kinds, this::receive),
+            transport.serve(config.group(), SnapshotLender.Borrow.class, kinds, this::lend),
+            files.serve(kinds, replica.snapshots::find));
+    strand.execute(replica::start);
+  }
+
+  private void receive(Peer sender, RaftMessage message) {
+    if (config.members().contains(sender.id())) {
+      strand.execute(() -> replica.receive(sender.id(), message));
+    }
+  }
+
+  private CompletableFuture<SnapshotLender.Offer> lend(Peer caller, SnapshotLender.Borrow request) {
+    if (!config.members().contains(caller.id())) {
+      throw new CallException.Refused(caller.id() + " is not a member of the group");
+    }
+    return CompletableFuture.supplyAsync(() -> replica.snapshots.lend(caller.id(), request), strand)
+        .thenCompose(offer -> offer);
+  }
+
+  @Override
+  public CompletableFuture<R> propose(long term, Bytes command) {
+    var result = new CompletableFuture<R>();
+    if (command.length() > MAX_COMMAND_BYTES) {
+      return fail(
+          result, Reason.OVERLOADED, "a command may take at most " + MAX_COMMAND_BYTES + " bytes");
+    }
+    List<Entry> entries = fragment(term, command);
+    return asLeader(
+        term, result, leadership -> applier.expect(leadership.propose(entries), result));
+  }
+
+  private List<Entry> fragment(long term, Bytes command) {
+    int size = config.tuning().fragmentBytes();
+    if (command.length() <= size) {
+      return List.of(new Entry(term, Entry.Kind.COMMAND, command));
+    }
+    var entries = new ArrayList<Entry>();
+    for (int from = 0; from < command.length(); from += size) {
+      int to = Math.min(from + size, command.length());
+      entries.add(
+          new Entry(
+              term,
+              to < command.length() ? Entry.Kind.FRAGMENT : Entry.Kind.COMMAND,
+              Bytes.wrap(Arrays.copyOfRange(command.array(), from, to))));
+    }
+    return entries;
+  }
+
+  @Override
+  public CompletableFuture<Void> readBarrier(long term) {
+    var barrier = new CompletableFuture<Void>();
+    return asLeader(term, barrier, leadership -> leadership.readBarrier(barrier));
+  }
+
+  private <T> CompletableFuture<T> asLeader(
+      long term, CompletableFuture<T> result, Consumer<Leadership> action) {
+    Runnable refuse =
+        () -> fail(result, Reason.NOT_LEADER, "this replica does not lead in term " + term);
+    strand.execute(() -> replica.serving(term).ifPresentOrElse(action, refuse), refuse);
+    return result;
+  }
+
+  private <T> CompletableFuture<T> fail(
+      CompletableFuture<T> result, Reason reason, String message) {
+    machineLoop.execute(() -> result.completeExceptionally(new RaftException(reason, message)));
+    return result;
+  }
+
+  @Override
+  public void resume() {
+    strand.execute(applier::resume);
+  }
+
+  @Override
+  public void refetch(String reason) {
+    strand.execute(() -> replica.refetch(reason));
+  }
+
+  @Override
+  public CompletableFuture<Void> handOver() {
+    var done = new CompletableFuture<Void>();
+    strand.execute(() -> replica.handOver(done), () -> done.complete(null));
+    return done;
+  }
+
+  @Override
+  public void overrideGate() {
+    strand.execute(replica.admission::override);
+  }
+
+  @Override
+  public RaftStatus status() {
+    return replica.status();
+  }
+
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    strand.execute(replica::retire);
+    scheduler.await(handOver());
+    scheduler.await(scheduler.await(CompletableFuture.supplyAsync(replica::withdraw, strand)));
+    registrations.forEach(Transport.Registration::close);
+    scheduler.await(CompletableFuture.runAsync(strand::stop, strand));
+    replica.log.close(scheduler);
+    timers.close();
+  }
+}

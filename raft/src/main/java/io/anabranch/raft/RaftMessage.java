@@ -1,0 +1,99 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.Lane;
+import io.anabranch.net.Message;
+import io.anabranch.raft.log.Entry;
+import io.anabranch.raft.log.Position;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the replicas of a group tell each other. Any of it may be lost, late or repeated. */
+sealed interface RaftMessage extends Message {
+  /** A message of Raft proper, which moves its receiver to the sender's term. */
+  sealed interface InTerm extends RaftMessage {
+    long term();
+  }
+
+  /** How able a replica is to lead, from best to worst. */
+  enum Fitness {
+    READY,
+    STALLED,
+    NEEDS_SNAPSHOT,
+    CANNOT_WRITE
+  }
+
+  /** The rounds of an election. */
+  enum Round {
+    /** Would you vote for me? Changes nobody's term. */
+    PRE_VOTE,
+    VOTE,
+    /** Do you still remember your vote? */
+    CONFIRM
+  }
+
+  /**
+   * Entries, or with none a heartbeat.
+   *
+   * @param serial rises with each message, so that an answer shows how recent it is
+   * @param oldest the leader has no entries before these, so a mismatch calls for a snapshot
+   */
+  record Append(
+      long term, long serial, Position previous, List<Entry> entries, long commit, boolean oldest)
+      implements InTerm {
+    @Override
+    public Lane lane() {
+      return Lane.REPLICATION;
+    }
+  }
+
+  /**
+   * The follower's log matches the leader's through {@code held}, and durably through {@code
+   * synced}.
+   */
+  record Accepted(long term, long serial, long held, long synced, long applied, Fitness fitness)
+      implements InTerm {}
+
+  /** The follower lacks the previous entry. Its log may match through {@code hint}. */
+  record Rejected(long term, long serial, long hint) implements InTerm {}
+
+  /**
+   * @param invited the leader asked for this election, so its followers need not defend it
+   */
+  record VoteRequest(long term, Round round, Position last, boolean invited)
+      implements RaftMessage {}
+
+  record Vote(long term, Round round) implements RaftMessage {}
+
+  /** Tells a replica that is behind which term it is. */
+  record NewerTerm(long term) implements InTerm {}
+
+  /** The leader asks a follower that holds its whole log to stand for election now. */
+  record TakeOver(long term) implements InTerm {}
+
+  /** A restarted replica asks where a peer stands. */
+  record Probe(long nonce, @Nullable Long stopToken) implements RaftMessage {}
+
+  /**
+   * Answers a probe.
+   *
+   * @param life changes when the sender restarts
+   * @param trusted the sender's term is at least any that it was in before it restarted
+   * @param vouches the probe's token is the one that its sender left at its last stop
+   */
+  record Report(
+      long nonce,
+      long life,
+      long term,
+      Position last,
+      boolean trusted,
+      boolean leads,
+      boolean vouches)
+      implements RaftMessage {}
+
+  record HoldToken(long token) implements RaftMessage {}
+
+  record TokenHeld(long token) implements RaftMessage {}
+
+  /** The sender has no more use for the checkpoint that it borrowed. */
+  record SnapshotDone() implements RaftMessage {}
+}

@@ -1,0 +1,457 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.log.Position;
+import io.anabranch.raft.log.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of a group: its term, its vote and its role. All of it runs on the strand. */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */
+  private static final long MAX_UNSYNCED_BYTES = RaftGroup.MAX_COMMAND_BYTES + (64L << 20);
+
+  final RaftConfig config;
+  final Scheduler scheduler;
+  final Transport transport;
+  final Strand strand;
+  final RaftLog log;
+  final Applier<?> applier;
+  final SnapshotLender snapshots;
+  final Admission admission;
+  private final SnapshotFetcher fetcher;
+  private final Compaction compaction;
+  private final List<CompletableFuture<Void>> awaitingSuccessor = new ArrayList<>();
+  private @Nullable Leadership leadership;
+  private @Nullable Following following;
+  private @Nullable Election election;
+  private long commitIndex;
+  private long ticks;
+  private int silentTicks;
+  private int patience;
+  private boolean retiring;
+  private boolean withdrawn;
+  private volatile RaftStatus status;
+
+  Replica(
+      RaftConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Strand strand,
+      RaftLog log,
+      Applier<?> applier,
+      StateMachine<?> machine,
+      FileTransfer files) {
+    this.config = config;
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.strand = strand;
+    this.log = log;
+    this.applier = applier;
+    commitIndex = log.terms().baseIndex();
+    status =
+        new RaftStatus(
+            RaftStatus.Role.RECOVERING,
+            log.ballot().term(),
+            null,
+            log.last().index(),
+            commitIndex,
+            applier.appliedIndex(),
+            false,
+            "starting");
+    admission = new Admission(this);
+    snapshots = new SnapshotLender(this, machine);
+    fetcher = new SnapshotFetcher(this, files);
+    compaction = new Compaction(this, machine);
+  }
+
+  void start() {
+    log.onSynced(this::synced);
+    applier.onProgress(() -> {
+      if (leadership != null) {
+        leadership.handover().advance();
+      }
+    });
+    if (log.ballot().diverged()) {
+      applier.discard();
+    }
+    if (config.peers().isEmpty()) {
+      stand(false);
+    }
+    tick();
+  }
+
+  long term() {
+    return log.ballot().term();
+  }
+
+  long commitIndex() {
+    return commitIndex;
+  }
+
+  boolean leads() {
+    return leadership != null;
+  }
+
+  /** Returns the leader that this replica follows, if it has been heard from lately. */
+  @Nullable NodeId liveLeader() {
+    return following != null && silentTicks < Ticks.ALIVE ? following.leader : null;
+  }
+
+  /** Any thread. */
+  RaftStatus status() {
+    return status;
+  }
+
+  void send(NodeId peer, RaftMessage message) {
+    transport.send(peer, config.group(), message);
+  }
+
+  void receive(NodeId peer, RaftMessage message) {
+    switch (message) {
+      case Probe probe -> admission.answer(peer, probe);
+      case Report report -> admission.hear(peer, report);
+      case HoldToken hold -> admission.hold(peer, hold);
+      case TokenHeld held -> admission.held(held);
+      case SnapshotDone _ -> snapshots.release(peer);
+      case VoteRequest request -> considerVote(peer, request);
+      case Vote vote -> {
+        if (election != null) {
+          election.count(peer, vote);
+        }
+      }
+      case InTerm inTerm -> receiveInTerm(peer, inTerm);
+    }
+  }
+
+  private void receiveInTerm(NodeId peer, InTerm message) {
+    if (!admission.participates()) {
+      return;
+    }
+    if (message.term() < term()) {
+      if (message instanceof Append) {
+        send(peer, new NewerTerm(term()));
+      }
+      return;
+    }
+    if (message.term() > term()) {
+      enterTerm(message.term(), null);
+    }
+    switch (message) {
+      case Append append -> follow(peer, append);
+      case Accepted answer when leadership != null ->
+          leadership.answered(peer, pipeline -> pipeline.accepted(answer));
+      case Rejected answer when leadership != null ->
+          leadership.answered(peer, pipeline -> pipeline.rejected(answer));
+      case TakeOver _ -> stand(true);
+      default -> {}
+    }
+  }
+
+  private void follow(NodeId leader, Append append) {
+    resetTimer();
+    abandonElection();
+    if (following != null) {
+      following.append(append);
+      return;
+    }
+    LOG.info("Group {} follows {} in term {}", config.group(), leader, term());
+    following = new Following(this, leader);
+    following.append(append);
+    publishStatus();
+    successorSettled();
+  }
+
+  private void considerVote(NodeId candidate, VoteRequest request) {
+    boolean defendsLeader = !request.invited() && (leadership != null || liveLeader() != null);
+    if (!admission.participates() || defendsLeader) {
+      return;
+    }
+    boolean preVote = request.round() == Round.PRE_VOTE;
+    if (request.term() < term() || (preVote && request.term() == term())) {
+      send(candidate, new NewerTerm(term()));
+      return;
+    }
+    if (!preVote && request.term() > term()) {
+      enterTerm(request.term(), null);
+    }
+    NodeId votedFor = log.ballot().votedFor();
+    boolean worthy = request.last().reaches(log.last()) && admission.mayVoteFor(request.last());
+    boolean granted =
+        switch (request.round()) {
+          case PRE_VOTE -> worthy;
+          case VOTE -> worthy && (votedFor == null || votedFor.equals(candidate));
+          case CONFIRM -> candidate.equals(votedFor);
+        };
+    if (granted) {
+      if (request.round() == Round.VOTE) {
+        resetTimer();
+        abandonElection();
+        log.save(log.ballot().withVote(term(), candidate));
+      }
+      log.whenDurable(() -> send(candidate, new Vote(request.term(), request.round())));
+    }
+  }
+
+  /** Leaves any role, and records the term and this replica's vote in it. */
+  void enterTerm(long newTerm, @Nullable NodeId vote) {
+    abandonElection();
+    following = null;
+    log.save(log.ballot().withVote(newTerm, vote));
+    resign();
+  }
+
+  private void stand(boolean invited) {
+    resetTimer();
+    if (leadership == null && !retiring && admission.mayStand() && log.failure() == null) {
+      abandonElection();
+      election = new Election(this, invited);
+      election.start();
+    }
+  }
+
+  void voteForSelf(long newTerm) {
+    resetTimer();
+    following = null;
+    log.save(log.ballot().withVote(newTerm, config.self()));
+  }
+
+  void lead() {
+    LOG.info("Group {} is led by this replica in term {}", config.group(), term());
+    abandonElection();
+    if (applier.appliedIndex() > log.last().index()) {
+      diverge();
+    }
+    leadership = new Leadership(this);
+    leadership.start();
+    publishStatus();
+  }
+
+  private void abandonElection() {
+    if (election != null) {
+      election.abandon();
+      election = null;
+    }
+  }
+
+  private void resign() {
+    Leadership ending = leadership;
+    if (ending != null) {
+      LOG.info("Group {} is no longer led by this replica", config.group());
+      leadership = null;
+      resetTimer();
+      publishStatus();
+      ending.end();
+    }
+  }
+
+  private void resetTimer() {
+    silentTicks = 0;
+    patience = Ticks.ELECTION_MIN + scheduler.random().nextInt(Ticks.ELECTION_SPREAD);
+  }
+
+  /** The gate has learned enough. The preferred leader gets a head start in the first election. */
+  void admitted(long highestTerm, boolean mayHaveVoted) {
+    long newTerm = Math.max(term(), highestTerm);
+    enterTerm(
+        newTerm, mayHaveVoted ? config.self() : newTerm == term() ? log.ballot().votedFor() : null);
+    resetTimer();
+    if (config.self().equals(config.preferredLeader())) {
+      patience = Ticks.HEARTBEAT + 1;
+    }
+  }
+
+  private void tick() {
+    if (withdrawn) {
+      return;
+    }
+    strand.schedule(Ticks.LENGTH, this::tick);
+    if (leadership == null) {
+      if (++silentTicks >= patience + (fitness() == Fitness.READY ? 0 : Ticks.UNFIT_DELAY)) {
+        stand(false);
+      }
+    } else if (!leadership.tick()) {
+      resign();
+    }
+    admission.tick();
+    snapshots.tick();
+    fetcher.tick(liveLeader());
+    if (++ticks % Ticks.SECOND == 0 && !applier.needsSnapshot()) {
+      compaction.run(
+          Math.min(
+              snapshots.pinned(),
+              leadership == null ? Long.MAX_VALUE : leadership.followersNeedAfter()));
+    }
+    publishStatus();
+  }
+
+  private void synced() {
+    commit(commitIndex);
+    if (leadership != null) {
+      leadership.advance();
+    } else if (following != null) {
+      following.synced();
+    }
+  }
+
+  /**
+   * A leader applies what its followers have synced without waiting for its own disk. Anyone else
+   * waits, so that no crash leaves a state that the log on disk contradicts.
+   */
+  void commit(long index) {
+    commitIndex = Math.max(commitIndex, index);
+    applier.applyThrough(
+        leadership != null && leadership.firstEntrySynced()
+            ? commitIndex
+            : Math.min(commitIndex, log.syncedIndex()));
+  }
+
+  void dropLogFrom(long index) {
+    if (index <= Math.max(commitIndex, applier.appliedIndex())) {
+      diverge();
+      commitIndex = Math.min(commitIndex, index - 1);
+    }
+    log.startAfter(log.terms().at(index - 1));
+  }
+
+  private void diverge() {
+    LOG.error(
+        "Group {} went on without commands that this replica applied; its state will be replaced",
+        config.group());
+    log.save(log.ballot().withDiverged(true));
+    applier.discard();
+  }
+
+  void refetch(String reason) {
+    LOG.warn("Group {} gives up this replica's state: {}", config.group(), reason);
+    applier.discard();
+    resign();
+  }
+
+  boolean wantsSnapshot() {
+    return applier.needsSnapshot() || (following != null && following.beyondLog());
+  }
+
+  void installed(Position position) {
+    if (!log.terms().contains(position)) {
+      log.startAfter(position);
+    }
+    if (log.ballot().diverged()) {
+      log.save(log.ballot().withDiverged(false));
+    }
+    if (following != null) {
+      following.installed();
+    }
+    commit(position.index());
+  }
+
+  /** Returns the leadership of a term whose state machine has been told of it. */
+  Optional<Leadership> serving(long inTerm) {
+    return inTerm == term() && applier.serving()
+        ? Optional.ofNullable(leadership)
+        : Optional.empty();
+  }
+
+  void handOver(CompletableFuture<Void> done) {
+    if (leadership != null && leadership.handover().start(_ -> true)) {
+      awaitingSuccessor.add(done);
+      strand.schedule(Ticks.LENGTH.multipliedBy(Ticks.HANDOVER), this::successorSettled);
+    } else {
+      done.complete(null);
+    }
+  }
+
+  private void successorSettled() {
+    var waiting = List.copyOf(awaitingSuccessor);
+    awaitingSuccessor.clear();
+    waiting.forEach(done -> done.complete(null));
+  }
+
+  /** Stands in no more elections. */
+  void retire() {
+    retiring = true;
+    abandonElection();
+  }
+
+  /**
+   * Leaves the protocol for good, and returns the work that is still touching the state machine.
+   */
+  CompletableFuture<?> withdraw() {
+    NodeId holder = leadership == null ? liveLeader() : leadership.closestFollower();
+    withdrawn = true;
+    resign();
+    following = null;
+    applier.discard();
+    successorSettled();
+    return CompletableFuture.allOf(admission.leave(holder), fetcher.close(), quiet());
+  }
+
+  /** Completes when no flush or checkpoint is touching the state machine. */
+  CompletableFuture<?> quiet() {
+    return CompletableFuture.allOf(compaction.quiet(), snapshots.quiet());
+  }
+
+  Fitness fitness() {
+    if (log.failure() != null || log.unsyncedBytes() > MAX_UNSYNCED_BYTES) {
+      return Fitness.CANNOT_WRITE;
+    }
+    if (wantsSnapshot()) {
+      return Fitness.NEEDS_SNAPSHOT;
+    }
+    return applier.stalled() ? Fitness.STALLED : Fitness.READY;
+  }
+
+  private void publishStatus() {
+    RaftStatus.Role role =
+        leadership != null
+            ? RaftStatus.Role.LEADER
+            : !admission.isOpen()
+                ? RaftStatus.Role.RECOVERING
+                : election != null ? RaftStatus.Role.CANDIDATE : RaftStatus.Role.FOLLOWER;
+    String waiting = waiting();
+    status =
+        new RaftStatus(
+            role,
+            term(),
+            leadership != null ? config.self() : liveLeader(),
+            log.last().index(),
+            commitIndex,
+            applier.appliedIndex(),
+            waiting == null,
+            waiting);
+  }
+
+  private @Nullable String waiting() {
+    return switch (fitness()) {
+      case CANNOT_WRITE ->
+          "cannot write its log: "
+              + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
+      case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
+      case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
+      case READY -> {
+        if (!admission.isOpen()) {
+          yield admission.reason();
+        } else if (leadership != null) {
+          yield applier.serving() ? null : "was elected, and is committing and applying its log";
+        } else if (following == null || liveLeader() == null) {
+          yield "has no leader";
+        }
+        yield applier.reached(following.leaderCommit() - Applier.SMALL_BACKLOG)
+            ? null
+            : "is catching up with the leader";
+      }
+    };
+  }
+}

@@ -1,0 +1,128 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftMessage.Report;
+import io.anabranch.raft.log.Position;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a restarted replica from harming its group, since its disk may be old or empty and so may
+ * have forgotten both votes and entries.
+ *
+ * <p>It asks its peers where they stand. Once all have answered, or a leader has and a majority
+ * without this replica confirms its term, the highest term among them covers any forgotten vote,
+ * and the best log among them, the floor, covers any forgotten entry. The replica may then take
+ * entries. It votes once its own log reaches the floor; if it heard from every peer, it may before
+ * that vote for a candidate whose log does.
+ */
+final class RestartGate {
+  private final List<NodeId> peers;
+  private final int majority;
+  private final RandomGenerator random;
+  private final Map<NodeId, Long> lives = new HashMap<>();
+  private final Map<NodeId, Report> reports = new HashMap<>();
+  private long nonce;
+  private long highestTerm;
+  private @Nullable Position floor;
+  private boolean heardAll;
+  private boolean open;
+
+  RestartGate(RaftConfig config, RandomGenerator random) {
+    peers = config.peers();
+    majority = config.majority();
+    this.random = random;
+    nonce = random.nextLong();
+    if (peers.isEmpty()) {
+      floor = Position.START;
+      heardAll = true;
+    }
+  }
+
+  long nonce() {
+    return nonce;
+  }
+
+  List<NodeId> unheard() {
+    return peers.stream().filter(peer -> !reports.containsKey(peer)).toList();
+  }
+
+  /**
+   * Starts over. The floor may rest on a leader that is gone, or on entries that it never synced.
+   */
+  void askAgain() {
+    nonce = random.nextLong();
+    reports.clear();
+  }
+
+  void hear(NodeId peer, Report report) {
+    if (open || report.nonce() != nonce) {
+      return;
+    }
+    highestTerm = Math.max(highestTerm, report.term());
+    if (report.vouches()) {
+      floor = Position.START;
+      return;
+    }
+    if (!Objects.equals(lives.put(peer, report.life()), report.life())) {
+      // An entry may have passed from this peer's memory to a peer that has answered already.
+      askAgain();
+      return;
+    }
+    reports.put(peer, report);
+    if (reports.size() == peers.size() || leaderConfirmed()) {
+      floor = Collections.max(reports.values().stream().map(Report::last).toList());
+      heardAll = reports.size() == peers.size();
+    }
+  }
+
+  private boolean leaderConfirmed() {
+    return reports.values().stream().filter(Report::trusted).count() >= majority
+        && reports.values().stream()
+            .anyMatch(report -> report.leads() && report.term() == highestTerm);
+  }
+
+  void override() {
+    floor = Position.START;
+  }
+
+  long highestTerm() {
+    return highestTerm;
+  }
+
+  /** Returns whether the replica knows enough to take part in Raft at all. */
+  boolean informed() {
+    return floor != null;
+  }
+
+  /** Returns whether the replica has caught up, given where its log ends. It stays open. */
+  boolean isOpen(Position last) {
+    open |= floor != null && last.reaches(floor);
+    return open;
+  }
+
+  boolean mayVoteFor(Position candidate, Position last) {
+    return isOpen(last) || (heardAll && floor != null && candidate.reaches(floor));
+  }
+
+  /** An empty log stands only in a new group, where every member is known to be as empty. */
+  boolean mayStand(Position last) {
+    return isOpen(last) && (heardAll || last.index() > 0);
+  }
+
+  String reason() {
+    if (floor == null) {
+      return "restarted, and must hear from "
+          + unheard().stream()
+              .filter(peer -> !lives.containsKey(peer) || !reports.isEmpty())
+              .toList()
+          + " before it votes, in case its disk is old";
+    }
+    return "restarted, and is waiting for the log through index " + floor.index();
+  }
+}

@@ -1,0 +1,122 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Futures;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.raft.SnapshotLender.*;
+import io.anabranch.raft.log.Position;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fetches the leader's checkpoint and installs it, whenever the log cannot bring a replica on. */
+final class SnapshotFetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Replica replica;
+  private final FileTransfer files;
+  private final Path folder;
+  private CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> installing = CompletableFuture.completedFuture(null);
+  private boolean running;
+  private boolean closed;
+  private int restTicks;
+
+  SnapshotFetcher(Replica replica, FileTransfer files) {
+    this.replica = replica;
+    this.files = files;
+    folder = replica.config.folder().resolve("incoming");
+  }
+
+  void tick(@Nullable NodeId leader) {
+    if (!running && --restTicks < 0 && leader != null && replica.wantsSnapshot()) {
+      running = true;
+      restTicks = 0;
+      replica
+          .scheduler
+          .offload(() -> delete(folder))
+          .thenComposeAsync(
+              _ ->
+                  replica.transport.call(
+                      leader,
+                      replica.config.group(),
+                      new Borrow(oldestOfUse()),
+                      CHECKPOINT_TIMEOUT),
+              replica.strand)
+          .thenComposeAsync(offer -> copy(leader, offer), replica.strand)
+          .whenCompleteAsync(
+              (_, failure) -> {
+                running = false;
+                if (failure != null) {
+                  LOG.info(
+                      "Group {} got no snapshot from {}: {}",
+                      replica.config.group(),
+                      leader,
+                      Futures.cause(failure).toString());
+                  restTicks = Ticks.SECOND / 2;
+                }
+              },
+              replica.strand);
+    }
+  }
+
+  private long oldestOfUse() {
+    return Math.max(
+        replica.log.oldestIndex(),
+        replica.log.ballot().diverged() ? 0 : replica.applier.appliedIndex());
+  }
+
+  private CompletableFuture<?> copy(NodeId leader, Offer offer) {
+    LOG.info(
+        "Group {} fetches a snapshot of {} bytes from {}",
+        replica.config.group(),
+        offer.manifest().totalBytes(),
+        leader);
+    copying = files.fetch(List.of(leader), offer.manifest(), folder, _ -> {});
+    return copying
+        .thenComposeAsync(_ -> install(offer.position()), replica.strand)
+        .thenRun(() -> replica.send(leader, new RaftMessage.SnapshotDone()));
+  }
+
+  private CompletableFuture<?> install(Position position) {
+    if (closed || !replica.wantsSnapshot() || position.index() < oldestOfUse()) {
+      return replica.scheduler.offload(() -> delete(folder));
+    }
+    // From here on nothing new touches the old state: no flush, no checkpoint and no command.
+    replica.applier.discard();
+    installing =
+        replica
+            .quiet()
+            .thenComposeAsync(
+                _ ->
+                    replica.applier.install(
+                        folder, position.index(), () -> replica.installed(position)),
+                replica.strand);
+    return installing;
+  }
+
+  /** Completes when no install is under way. */
+  CompletableFuture<?> close() {
+    closed = true;
+    copying.cancel(false);
+    return installing.exceptionally(_ -> null);
+  }
+
+  static Done delete(Path path) {
+    try {
+      DurableFiles.delete(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Done.DONE;
+  }
+}

@@ -1,0 +1,35 @@
+package io.anabranch.raft;
+
+import java.time.Duration;
+
+/**
+ * The protocol's timeouts. They count ticks, not time, so a replica whose own process was starved
+ * or paused does not blame its peers for the silence.
+ */
+final class Ticks {
+  static final Duration LENGTH = Duration.ofMillis(50);
+  static final int SECOND = 20;
+  static final int HEARTBEAT = 2;
+
+  /** A peer that was heard this recently is alive: a follower defends it, a leader may pick it. */
+  static final int ALIVE = 5;
+
+  static final int ELECTION_MIN = 7;
+  static final int ELECTION_SPREAD = 3;
+
+  /** Lets every fit replica time out before one that could only hand over. */
+  static final int UNFIT_DELAY = 6;
+
+  static final int QUORUM_LOST = SECOND;
+
+  /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
+  static final int HANDOVER = 4;
+
+  /** How long a leader may be unable to apply before it hands over. */
+  static final int STALL = 2;
+
+  static final int PREFERRED_STEADY = 10 * SECOND;
+  static final int SNAPSHOT_LEASE = 30 * SECOND;
+
+  private Ticks() {}
+}

@@ -1,0 +1,271 @@
+package io.anabranch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.Wire;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.memory.MemoryNetwork;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Groups on real threads and files. The simulation covers the interleavings. */
+@org.junit.jupiter.api.Timeout(30)
+class RaftGroupTest {
+  private static final RaftTuning SMALL = new RaftTuning(1 << 10, 16 << 10, 4 << 10, 32 << 10);
+  private final Scheduler scheduler = new SystemScheduler();
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final List<Member> members = new ArrayList<>();
+  @TempDir Path folder;
+
+  /** Its state is the lengths of the commands so far. */
+  private final class Member implements StateMachine<Integer> {
+    record State(long applied, List<Integer> lengths) {}
+
+    final RaftConfig config;
+    final Loop loop = scheduler.loop("machine");
+    volatile State state = new State(0, List.of());
+    volatile long leading;
+    volatile boolean stalled;
+    volatile boolean installed;
+    RaftGroup<Integer> group;
+
+    Member(RaftConfig config) {
+      this.config = config;
+    }
+
+    void open() {
+      group =
+          Raft.open(config, network.join(config.self(), NodeKind.CATALOG), scheduler, loop, this);
+    }
+
+    void crash() {
+      network.leave(config.self());
+      group.close();
+    }
+
+    void wipe() throws IOException {
+      DurableFiles.delete(config.folder());
+      state = new State(0, List.of());
+    }
+
+    @Override
+    public long appliedIndex() {
+      return state.applied();
+    }
+
+    @Override
+    public List<Integer> apply(List<Command> commands) {
+      if (stalled) {
+        return List.of();
+      }
+      var results = commands.stream().map(command -> command.data().length()).toList();
+      state =
+          new State(
+              commands.getLast().index(),
+              Stream.concat(state.lengths().stream(), results.stream()).toList());
+      return results;
+    }
+
+    @Override
+    public void startLeading(long term) {
+      leading = term;
+    }
+
+    @Override
+    public void stopLeading() {
+      leading = 0;
+    }
+
+    @Override
+    public long durableIndex() {
+      return state.applied();
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public long checkpoint(Path target) {
+      State copy = state;
+      try {
+        Files.write(
+            Files.createDirectory(target).resolve("state"), Wire.encode(State.class, copy).array());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return copy.applied();
+    }
+
+    @Override
+    public CompletableFuture<Void> install(Path source) {
+      try {
+        state = Wire.decode(State.class, Bytes.wrap(Files.readAllBytes(source.resolve("state"))));
+      } catch (IOException e) {
+        return CompletableFuture.failedFuture(e);
+      }
+      installed = true;
+      return CompletableFuture.completedFuture(null);
+    }
+  }
+
+  private void start(int size) {
+    var ids = IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList();
+    ids.forEach(id ->
+        members.add(
+            new Member(new RaftConfig(folder.resolve(id.name()), 0, id, ids, null, SMALL))));
+    members.forEach(Member::open);
+  }
+
+  @AfterEach
+  void stop() {
+    members.forEach(Member::crash);
+    network.close();
+  }
+
+  private void until(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      assertThat(Thread.currentThread().isInterrupted()).as("timed out").isFalse();
+      scheduler.sleep(Duration.ofMillis(5));
+    }
+  }
+
+  private Member leader() {
+    until(() -> members.stream().anyMatch(member -> member.leading > 0));
+    return members.stream().max(Comparator.comparingLong(member -> member.leading)).orElseThrow();
+  }
+
+  private List<Member> followers() {
+    Member leader = leader();
+    return members.stream().filter(member -> member != leader).toList();
+  }
+
+  private int write(int length) {
+    Member leader = leader();
+    return scheduler.await(leader.group.propose(leader.leading, Bytes.wrap(new byte[length])));
+  }
+
+  private void awaitEverywhere(Integer... lengths) {
+    until(
+        () -> members.stream().allMatch(member -> member.state.lengths().equals(List.of(lengths))));
+  }
+
+  @Test
+  void loneReplicaReplaysItsLog() {
+    start(1);
+    write(1);
+    write(5000);
+    leader().crash();
+    members.getFirst().state = new Member.State(0, List.of());
+    members.getFirst().open();
+    scheduler.await(leader().group.readBarrier(leader().leading));
+    assertThat(leader().state.lengths()).containsExactly(1, 5000);
+  }
+
+  @Test
+  void fiveReplicasGetCommandsLargerThanASegment() {
+    start(5);
+    assertThat(write(300_000)).isEqualTo(300_000);
+    write(2);
+    awaitEverywhere(300_000, 2);
+  }
+
+  @Test
+  void cutOffLeaderReportsAnUnknownOutcomeAndAnswersNoRead() {
+    start(3);
+    Member old = leader();
+    long term = old.leading;
+    network.lose((from, to) -> from.equals(old.config.self()) || to.equals(old.config.self()));
+    var write = old.group.propose(term, Bytes.utf8("lost"));
+    var read = old.group.readBarrier(term);
+    assertThatThrownBy(() -> scheduler.await(write))
+        .isInstanceOfSatisfying(
+            RaftException.class, e -> assertThat(e.surelyNotCommitted()).isFalse());
+    assertThatThrownBy(() -> scheduler.await(read)).isInstanceOf(RaftException.class);
+    assertThatThrownBy(() -> scheduler.await(old.group.propose(term, Bytes.EMPTY)))
+        .isInstanceOfSatisfying(
+            RaftException.class, e -> assertThat(e.surelyNotCommitted()).isTrue());
+    write(7);
+    network.lose((_, _) -> false);
+    awaitEverywhere(7);
+  }
+
+  @Test
+  void emptyDiskIsFilledFromASnapshot() throws IOException {
+    start(3);
+    Member wiped = followers().getFirst();
+    write(200_000);
+    write(1);
+    scheduler.sleep(Duration.ofMillis(1500));
+    wiped.crash();
+    wiped.wipe();
+    wiped.open();
+    write(2);
+    awaitEverywhere(200_000, 1, 2);
+    assertThat(wiped.installed).isTrue();
+  }
+
+  @Test
+  void crashedReplicaWaitsForAMissingPeerUntilOverridden() {
+    start(3);
+    write(1);
+    Member restarted = followers().getFirst();
+    followers().getLast().crash();
+    restarted.crash();
+    restarted.open();
+    until(() -> members.stream().allMatch(member -> member.leading == 0));
+    scheduler.sleep(Duration.ofSeconds(1));
+    assertThat(members).allMatch(member -> member.leading == 0);
+    assertThat(restarted.group.status().role()).isEqualTo(RaftStatus.Role.RECOVERING);
+    assertThat(restarted.group.status().waiting()).contains("must hear from");
+    restarted.group.overrideGate();
+    write(2);
+    assertThat(leader().state.lengths()).containsExactly(1, 2);
+  }
+
+  @Test
+  void cleanStopNeedsNoMissingPeer() {
+    start(3);
+    write(1);
+    Member restarted = followers().getFirst();
+    followers().getLast().crash();
+    until(() -> restarted.group.status().caughtUp());
+    restarted.group.close();
+    restarted.open();
+    until(() -> restarted.group.status().caughtUp());
+    assertThat(write(2)).isEqualTo(2);
+  }
+
+  @Test
+  void stalledLeaderHandsOverAndResumesLater() {
+    start(3);
+    Member old = leader();
+    old.stalled = true;
+    old.group.propose(old.leading, Bytes.wrap(new byte[1]));
+    until(() -> old.leading == 0);
+    write(2);
+    assertThat(old.state.lengths()).isEmpty();
+    old.stalled = false;
+    old.group.resume();
+    awaitEverywhere(1, 2);
+  }
+}
