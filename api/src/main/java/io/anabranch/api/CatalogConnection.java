@@ -26,7 +26,7 @@ final class CatalogConnection {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Longer than the server works on any one request. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(8);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private final List<URI> servers;

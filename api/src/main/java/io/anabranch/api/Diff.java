@@ -18,7 +18,7 @@ public record Diff(
 
   /** An object that the two sides changed in ways that do not merge. */
   public record Conflict(
-      String object, String base, String production, String branch, String reason) {}
+      String object, String base, String production, String branch, String reason, String advice) {}
 
   /** The DDL of a table that either side changed; empty on a side that lacks it. */
   public record TableSides(String table, String base, String production, String branch) {}

@@ -31,4 +31,8 @@ public record Problem(
   public Problem(Kind kind, String message) {
     this(kind, message, List.of(), List.of());
   }
+
+  public Problem as(Kind other) {
+    return new Problem(other, message, conflicts, misfits);
+  }
 }

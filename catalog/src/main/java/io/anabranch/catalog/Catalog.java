@@ -1,0 +1,211 @@
+package io.anabranch.catalog;
+
+import io.anabranch.api.Problem;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.drive.Dispatcher;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.drive.UserPublisher;
+import io.anabranch.catalog.service.ApiCall;
+import io.anabranch.catalog.service.ApiService;
+import io.anabranch.catalog.service.DdlService;
+import io.anabranch.catalog.service.Nodes;
+import io.anabranch.catalog.state.CatalogReplica;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.raft.Raft;
+import io.anabranch.raft.RaftConfig;
+import io.anabranch.raft.RaftGroup;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of the catalog. While it leads it also drives the work, and answers for the others.
+ */
+public final class Catalog implements AutoCloseable {
+  private static final Set<NodeKind> GATEWAYS =
+      EnumSet.of(NodeKind.PRODUCTION_GATEWAY, NodeKind.BRANCH_GATEWAY);
+
+  /** Longer than the leader works on one request, and shorter than a client waits. */
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(7);
+
+  private static final Duration LEADER_CHECK = Duration.ofMillis(100);
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final Topology topology;
+  private final Shards production;
+  private final Shards branches;
+  private final ApiService api;
+  private final Loop loop;
+  private final CatalogReplica replica;
+  private final CompletableFuture<RaftGroup<Done>> raft = new CompletableFuture<>();
+  private final List<Transport.Registration> registrations = new ArrayList<>();
+  private volatile @Nullable Office office;
+
+  /** What serves requests during one term. */
+  private record Office(Term term, ApiService.Leading api, DdlService ddl) {}
+
+  private interface Handler<Q, R> {
+    R handle(Office office, Peer caller, Q request);
+  }
+
+  private Catalog(CatalogSettings settings, Transport transport, Scheduler scheduler) {
+    this.transport = transport;
+    this.scheduler = scheduler;
+    topology = settings.topology();
+    production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
+    branches = new Shards(new Router(transport, scheduler, topology.branch()), scheduler);
+    api =
+        new ApiService(
+            new Nodes(settings.members(), topology, transport, scheduler), settings.adminToken());
+    loop = scheduler.loop("catalog");
+    replica =
+        new CatalogReplica(settings.folder().resolve("state"), scheduler, raft::join, this::lead);
+  }
+
+  /** Opens the replica and starts to serve. Waits by the scheduler. */
+  public static Catalog start(CatalogSettings settings, Transport transport, Scheduler scheduler) {
+    var catalog = new Catalog(settings, transport, scheduler);
+    var config =
+        new RaftConfig(
+            settings.folder().resolve("raft"),
+            Topology.CATALOG_GROUP,
+            transport.self(),
+            settings.topology().catalog(),
+            null);
+    scheduler.await(
+        catalog.raft.completeAsync(
+            () -> Raft.open(config, transport, scheduler, catalog.loop, catalog.replica),
+            catalog.loop));
+    catalog.serve(
+        ApiCall.class, Set.of(NodeKind.CATALOG), (office, _, call) -> office.api().answer(call));
+    catalog.serve(
+        DdlRequests.RunDdl.class,
+        GATEWAYS,
+        (office, gateway, request) -> office.ddl().run(gateway, request));
+    catalog.serve(
+        DdlRequests.CancelDdl.class,
+        GATEWAYS,
+        (office, gateway, request) -> office.ddl().cancel(gateway, request));
+    return catalog;
+  }
+
+  public RaftGroup<Done> raft() {
+    return raft.join();
+  }
+
+  /** Answers an API request, here or through the leader. Waits by the scheduler. */
+  public ApiCall.Answer answer(ApiCall call) {
+    try {
+      return api.answerAlone(replica.state(), call).orElseGet(() -> askLeader(call));
+    } catch (CallException unreachable) {
+      return ApiCall.Answer.of(
+          new Problem(
+              Problem.Kind.UNAVAILABLE, "no catalog leader answered: " + unreachable.getMessage()));
+    }
+  }
+
+  private ApiCall.Answer askLeader(ApiCall call) {
+    NodeId leader = raft().status().leader();
+    if (leader == null || leader.equals(transport.self())) {
+      return office().api().answer(call);
+    }
+    CompletableFuture<ApiCall.Answer> answer =
+        transport.call(leader, Topology.CATALOG_GROUP, call, FORWARD_TIMEOUT);
+    // A frozen leader refuses nothing, so the wait ends when the group has moved on.
+    while (!answer.isDone()) {
+      if (!leader.equals(raft().status().leader())) {
+        throw new CallException.NotLeader(null);
+      }
+      scheduler.await(CompletableFuture.anyOf(answer, scheduler.after(LEADER_CHECK)));
+    }
+    return scheduler.await(answer);
+  }
+
+  private Office office() {
+    Office current = office;
+    if (current == null || !current.term().isActive()) {
+      NodeId hint = raft().status().leader();
+      throw new CallException.NotLeader(transport.self().equals(hint) ? null : hint);
+    }
+    return current;
+  }
+
+  private <R, Q extends Request<R>> void serve(
+      Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler) {
+    registrations.add(
+        transport.serve(
+            Topology.CATALOG_GROUP,
+            type,
+            callers,
+            (caller, request) -> {
+              Office current = office();
+              return scheduler.spawn(
+                  "catalog-request", () -> handler.handle(current, caller, request));
+            }));
+  }
+
+  private void lead(Term term) {
+    var leader = new Leader(term, scheduler, topology, production, branches, new ProgressBoard());
+    ApiService.Leading leading = api.lead(leader);
+    office = new Office(term, leading, new DdlService(leader));
+    during(term, "catalog-dispatcher", new Dispatcher(leader)::run);
+    for (UserPublisher publisher : UserPublisher.forBothClusters(leader)) {
+      during(
+          term,
+          "catalog-users",
+          () -> {
+            leading.enrolAdmin();
+            publisher.run();
+          });
+    }
+  }
+
+  /** Keeps a duty running for as long as the term lasts. */
+  private void during(Term term, String name, Runnable duty) {
+    scheduler
+        .spawn(
+            name,
+            () -> {
+              while (term.isActive()) {
+                try {
+                  duty.run();
+                } catch (CallException.NotLeader _) {
+                  scheduler.sleep(LEADER_CHECK);
+                }
+              }
+              return Done.DONE;
+            })
+        .exceptionally(bug -> {
+          // A loop's failure stops the process, and another replica carries on.
+          loop.execute(() -> {
+            throw new IllegalStateException(name + " failed", bug);
+          });
+          return Done.DONE;
+        });
+  }
+
+  @Override
+  public void close() {
+    registrations.forEach(Transport.Registration::close);
+    raft().close();
+    scheduler.await(CompletableFuture.runAsync(replica::stopLeading, loop));
+    loop.close();
+  }
+}

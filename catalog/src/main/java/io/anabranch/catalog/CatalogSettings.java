@@ -1,0 +1,16 @@
+package io.anabranch.catalog;
+
+import io.anabranch.catalog.service.Member;
+import io.anabranch.catalog.service.Token;
+import io.anabranch.net.Topology;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What a catalog node needs to know.
+ *
+ * @param members every node of the cluster, in the order to show them
+ * @param adminToken the secret of the built-in administrator
+ */
+public record CatalogSettings(
+    Path folder, Topology topology, List<Member> members, Token adminToken) {}

@@ -1,0 +1,174 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.api.Operation;
+import io.anabranch.base.Failpoints;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.BranchRequests.BranchReport;
+import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.BranchRequests.MirrorReport;
+import io.anabranch.protocol.DatabaseId;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/**
+ * Creates, pauses, resumes, resets and drops a branch. Each run takes a new step from the log, so
+ * the shards ignore whatever an earlier run or leader still has in flight.
+ */
+final class BranchDriver {
+  private final Leader leader;
+  private final Term term;
+  private final Shards shards;
+  private final CutMaker cuts;
+  private final Task task;
+  private final DatabaseId id;
+
+  BranchDriver(Leader leader, CutMaker cuts, Task task) {
+    this.leader = leader;
+    this.term = leader.term();
+    this.shards = leader.branches();
+    this.cuts = cuts;
+    this.task = task;
+    this.id = task.database();
+  }
+
+  void create(boolean paused) {
+    for (int tries = 1; ; tries++) {
+      seedMirror();
+      Failpoints.reach("catalog.branch.seeded");
+      leader.board().show(task, new ProgressBoard.Activity("starting at a cut"));
+      OptionalLong cut =
+          cuts.tryCut(
+              cutId -> new BranchRequests.CreateAt(id, cutId, task.databaseName(), cutId, paused),
+              this::takeProductionSchema);
+      if (cut.isPresent() && actedOn(cut.getAsLong())) {
+        Failpoints.reach("catalog.branch.started");
+        finish(paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE);
+        return;
+      }
+      leader.backOff(task, tries);
+    }
+  }
+
+  private void seedMirror() {
+    var keep = new BranchRequests.KeepMirror(nextStep(), Shards.POLL_MILLIS);
+    List<MirrorReport> mirrors;
+    do {
+      leader.checkCancelled(task);
+      mirrors = shards.askAll(keep);
+      String text =
+          mirrors.stream()
+              .map(MirrorReport::problem)
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse("copying production");
+      leader
+          .board()
+          .show(
+              task,
+              new ProgressBoard.Activity(
+                  text,
+                  mirrors.stream().mapToLong(MirrorReport::bytesCopied).sum(),
+                  mirrors.stream().mapToLong(MirrorReport::bytesTotal).sum(),
+                  Operation.Unit.BYTES,
+                  false,
+                  SwitchReport.NONE));
+    } while (!mirrors.stream().allMatch(MirrorReport::seeded));
+  }
+
+  private void takeProductionSchema() {
+    term.update(draft -> {
+      Branch branch = draft.state().branch(id);
+      var definition = Branch.Definition.unedited(draft.state().production().current().version());
+      if (!definition.equals(branch.definition())) {
+        draft.put(branch.with(definition));
+      }
+    });
+  }
+
+  void pause() {
+    for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
+      leader.checkCancelled(task);
+      leader.board().show(task, new ProgressBoard.Activity("pausing at a cut"));
+      if (needsRebase(shards.askAll(new BranchRequests.Await(id, 0, 0)))) {
+        // An earlier try may have paused some shards.
+        shards.askAll(new BranchRequests.Resume(id, nextStep()));
+        throw new Stopped(
+            Failure.refused(
+                "branch "
+                    + task.databaseName()
+                    + " needs a rebase before it can be paused at a cut"));
+      }
+      OptionalLong cut =
+          cuts.tryCut(cutId -> new BranchRequests.PauseAt(id, cutId, cutId), () -> {});
+      if (cut.isPresent() && actedOn(cut.getAsLong())) {
+        break;
+      }
+      leader.backOff(task, tries);
+    }
+    finish(Branch.Phase.PAUSED);
+  }
+
+  /** Waits for the markers to arrive. A shard skips one while it is seeded again or rebuilding. */
+  private boolean actedOn(long cutId) {
+    while (true) {
+      leader.checkCancelled(task);
+      List<BranchReport> reports =
+          shards.askAll(new BranchRequests.Await(id, 0, Shards.POLL_MILLIS));
+      if (reports.stream().noneMatch(report -> report.feeding() == Feeding.AWAITING_CUT)) {
+        return reports.stream().allMatch(report -> report.cutId() == cutId);
+      }
+    }
+  }
+
+  private static boolean needsRebase(List<BranchReport> reports) {
+    return reports.stream().anyMatch(report -> report.feeding() == Feeding.NEEDS_REBASE);
+  }
+
+  void resume() {
+    leader.checkCancelled(task);
+    shards.askAll(new BranchRequests.Resume(id, nextStep()));
+    finish(Branch.Phase.LIVE);
+  }
+
+  void reset() {
+    leader.checkCancelled(task);
+    shards.askAll(new BranchRequests.Reset(id, nextStep()));
+    term.update(draft -> draft.end(task.done()));
+  }
+
+  void drop() {
+    if (term.state().branches().containsKey(id)) {
+      shards.askAll(new BranchRequests.Drop(id, nextStep()));
+    }
+    Failpoints.reach("catalog.branch.dropped");
+    // The step is taken with the last removal, so any later branch's KeepMirror outranks it.
+    OptionalLong release =
+        term.decide(draft -> {
+          draft.add(new Edit.RemoveBranch(id));
+          return draft.state().branches().isEmpty()
+              ? OptionalLong.of(draft.nextNumber())
+              : OptionalLong.empty();
+        });
+    release.ifPresent(step -> shards.askAll(new BranchRequests.ReleaseMirror(step)));
+    term.update(draft -> draft.end(task.done()));
+  }
+
+  private void finish(Branch.Phase phase) {
+    term.update(draft -> {
+      draft.put(draft.state().branch(id).with(phase));
+      draft.end(task.done());
+    });
+  }
+
+  private long nextStep() {
+    return term.decide(Draft::nextNumber);
+  }
+}

@@ -1,0 +1,126 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives each database that has tasks one worker, and drops branches that have expired. */
+public final class Dispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+  private static final Duration BUG_PAUSE = Duration.ofSeconds(2);
+  private static final Duration EXPIRY_CHECK = Duration.ofSeconds(1);
+  private static final String SYSTEM_USER = "(expiry)";
+  private final Leader leader;
+  private final Term term;
+  private final CutGuard guard;
+  private final CutMaker cuts;
+
+  /** The id of the task that was last started for each database. */
+  private final Map<DatabaseId, String> started = new HashMap<>();
+
+  public Dispatcher(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+    this.guard = new CutGuard(leader);
+    this.cuts = new CutMaker(leader, guard);
+  }
+
+  /** Runs until the term ends. */
+  public void run() {
+    while (term.isActive()) {
+      CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), EXPIRY_CHECK);
+      started.values().retainAll(state.tasks().keySet());
+      for (Task task : due(state)) {
+        started.put(task.database(), task.id());
+        leader.scheduler().spawn("catalog-task", () -> work(task));
+      }
+      if (!expired(state).isEmpty()) {
+        term.update(this::dropExpired);
+      }
+    }
+  }
+
+  private List<Task> due(CatalogState state) {
+    Set<DatabaseId> seen = new HashSet<>();
+    return state.tasks().values().stream()
+        .filter(task -> seen.add(task.database()))
+        .filter(task -> !task.id().equals(started.get(task.database())))
+        .toList();
+  }
+
+  private List<Branch> expired(CatalogState state) {
+    return state.branches().values().stream()
+        .filter(branch ->
+            branch.expires() != null
+                && branch.expires().isBefore(term.now())
+                && branch.phase() != Branch.Phase.DROPPING)
+        .filter(branch -> state.latestMerge(branch.id()).filter(Merge::isUnderWay).isEmpty())
+        .toList();
+  }
+
+  private void dropExpired(Draft draft) {
+    for (Branch branch : expired(draft.state())) {
+      draft.drop("expire-" + branch.id().value(), branch, SYSTEM_USER);
+      draft.audit(SYSTEM_USER, "branch.drop", branch.name(), "expired");
+    }
+  }
+
+  /** Runs a task again and again from its durable state, until it has ended or the term has. */
+  private Done work(Task task) {
+    while (term.isActive()) {
+      try {
+        if (!term.state().tasks().containsKey(task.id())) {
+          break;
+        }
+        runOnce(task);
+      } catch (CallException unreachable) {
+        leader.board().explain(task, "retrying: " + unreachable.getMessage());
+        leader.scheduler().sleep(RETRY_PAUSE);
+      } catch (RuntimeException unexpected) {
+        LOG.error(
+            "task {} on {} failed, and will be tried again",
+            task.id(),
+            task.databaseName(),
+            unexpected);
+        leader.board().explain(task, "retrying: " + unexpected);
+        leader.scheduler().sleep(BUG_PAUSE);
+      }
+    }
+    leader.board().clear(task);
+    return Done.DONE;
+  }
+
+  private void runOnce(Task task) {
+    try {
+      switch (task.command()) {
+        case Task.Create(boolean paused) -> new BranchDriver(leader, cuts, task).create(paused);
+        case Task.Pause _ -> new BranchDriver(leader, cuts, task).pause();
+        case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume();
+        case Task.Reset _ -> new BranchDriver(leader, cuts, task).reset();
+        case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
+        case Task.RunDdl(List<String> statements) ->
+            new SchemaDriver(leader, guard, task).ddl(statements);
+        case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();
+        case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
+        case Task.RunMerge(long mergeId) -> new MergeDriver(leader, guard, task, mergeId).run();
+      }
+    } catch (Stopped stopped) {
+      term.update(draft -> draft.fail(task, stopped.failure()));
+    }
+  }
+}

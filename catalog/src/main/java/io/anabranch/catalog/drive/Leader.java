@@ -1,0 +1,37 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.net.Topology;
+import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
+
+/** What the drivers and the API share during one term. */
+public record Leader(
+    Term term,
+    Scheduler scheduler,
+    Topology topology,
+    Shards production,
+    Shards branches,
+    ProgressBoard board) {
+  public Shards shardsOf(DatabaseId database) {
+    return database.equals(DatabaseId.PRODUCTION) ? production : branches;
+  }
+
+  /** Throws {@link Stopped} if the task has been cancelled. */
+  void checkCancelled(Task task) {
+    if (term.state().isCancelled(task)) {
+      throw new Stopped(Failure.CANCELLED);
+    }
+  }
+
+  /** Waits before another try: 20 ms after the first, doubling to about 2.5 s, with jitter. */
+  void backOff(Task task, long tries) {
+    long millis = 10L << Math.clamp(tries, 1, 8);
+    term.awaitUntil(
+        state -> state.isCancelled(task),
+        Duration.ofMillis(millis / 2 + scheduler.random().nextLong(millis / 2)));
+  }
+}

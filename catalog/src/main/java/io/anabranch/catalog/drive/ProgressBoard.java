@@ -1,0 +1,48 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.api.Operation;
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.state.Task;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** How far the running tasks are. It is kept in memory: a new leader asks the shards again. */
+public final class ProgressBoard {
+  /** What a task is doing, and for a switch, what its shards last said. */
+  public record Activity(
+      String text,
+      long done,
+      long total,
+      Operation.Unit unit,
+      boolean verifying,
+      SwitchReport report) {
+    static final Activity WAITING = new Activity("waiting for its turn");
+
+    Activity(String text) {
+      this(text, 0, 0, Operation.Unit.ROWS, false, SwitchReport.NONE);
+    }
+  }
+
+  private final Map<String, Activity> activities = new ConcurrentHashMap<>();
+
+  public Activity of(String taskId) {
+    return activities.getOrDefault(taskId, Activity.WAITING);
+  }
+
+  void show(Task task, Activity activity) {
+    activities.put(task.id(), activity);
+  }
+
+  /** Says why a task is held up, and keeps its figures. */
+  void explain(Task task, String text) {
+    Activity last = of(task.id());
+    show(
+        task,
+        new Activity(
+            text, last.done(), last.total(), last.unit(), last.verifying(), last.report()));
+  }
+
+  void clear(Task task) {
+    activities.remove(task.id());
+  }
+}

@@ -1,0 +1,90 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.api.Diff;
+import io.anabranch.api.Problem;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.MisfitViews;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.Misfit;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The reasons for which a schema change is refused, in words that say what to do next. */
+public final class Refusals {
+  private static final int NAMED_MISFITS = 100;
+
+  private Refusals() {}
+
+  public static List<Diff.Conflict> conflictsOf(MergeResult diff) {
+    return diff.conflicts().stream()
+        .map(c ->
+            new Diff.Conflict(
+                c.object(), c.base(), c.production(), c.branch(), c.reason(), c.advice()))
+        .toList();
+  }
+
+  public static Failure conflict(String branch, MergeResult diff) {
+    return new Failure(
+        Problem.Kind.REFUSED,
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "branch " + branch + " conflicts with production's schema",
+        null,
+        null,
+        conflictsOf(diff),
+        List.of());
+  }
+
+  /** Fails as PostgreSQL would on the first row that does not fit. */
+  static Failure rowsDoNotFit(SwitchDriver.Built built) {
+    List<Failure.ShardMisfit> named = name(built);
+    Misfit first = named.getFirst().misfit();
+    String detail =
+        "Row %s of table \"%s\" does not fit; %s in all."
+            .formatted(MisfitViews.text(first.key()), first.table(), rows(built.misfitCount()));
+    return new Failure(
+        Problem.Kind.REFUSED, first.state(), first.reason(), detail, null, List.of(), named);
+  }
+
+  static Failure blocked(String branch, SwitchDriver.Built built) {
+    String message =
+        "the merge is blocked by "
+            + rows(built.misfitCount())
+            + " of production that the new schema does not allow";
+    return new Failure(
+        Problem.Kind.REFUSED,
+        SqlState.CHECK_VIOLATION,
+        message,
+        null,
+        "Fix or delete them, then run: anabranch merge apply " + branch,
+        List.of(),
+        name(built));
+  }
+
+  static Failure notEmpty(Table table) {
+    return Failure.of(
+        new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "changing table \""
+                + table.name()
+                + "\" directly on production is not supported, because it holds rows",
+            null,
+            "Make the change on a branch (anabranch branch create NAME), and merge it."));
+  }
+
+  private static List<Failure.ShardMisfit> name(SwitchDriver.Built built) {
+    return IntStream.range(0, built.misfits().size())
+        .boxed()
+        .flatMap(shard ->
+            built.misfits().get(shard).first().stream()
+                .map(misfit -> new Failure.ShardMisfit(shard, misfit)))
+        .limit(NAMED_MISFITS)
+        .toList();
+  }
+
+  private static String rows(long count) {
+    return count == 1 ? "1 row" : count + " rows";
+  }
+}

@@ -1,0 +1,215 @@
+package io.anabranch.catalog.drive;
+
+import com.google.common.base.Ascii;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Switch;
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Parsed;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans and runs the switches that fail on a misfit: DDL, rebase, and a merged branch's adoption.
+ */
+final class SchemaDriver implements SwitchDriver.Owner {
+  /** Below this, a build's time is mostly fixed cost and says little about a merge's. */
+  private static final long ROWS_FOR_A_RATE = 100_000;
+
+  private static final int AUDITED_CHARACTERS = 2_000;
+  private final Leader leader;
+  private final Term term;
+  private final SwitchDriver driver;
+  private final Task task;
+  private final DatabaseId database;
+  private OptionalLong plannedNanos = OptionalLong.empty();
+
+  SchemaDriver(Leader leader, CutGuard cuts, Task task) {
+    this.leader = leader;
+    this.term = leader.term();
+    this.driver = new SwitchDriver(leader, cuts, task);
+    this.task = task;
+    this.database = task.database();
+  }
+
+  void ddl(List<String> statements) {
+    run(() -> {
+      SchemaEditor.Result result = edit(statements);
+      if (result.change().isEmpty()) {
+        term.update(draft ->
+            draft.end(task.done(draft.state().schema(database).version(), result.notices())));
+      } else if (database.equals(DatabaseId.PRODUCTION)) {
+        requireEmptyTables(result.change());
+        plan(result.change(), null, result.notices());
+      } else {
+        Branch.Definition now = term.state().branch(database).definition();
+        plan(
+            result.change(),
+            new SwitchPlan.Anchor(now.baseVersion(), now.edits().then(result.change())),
+            result.notices());
+      }
+    });
+  }
+
+  void rebase() {
+    run(() -> {
+      CatalogState state = term.state();
+      Branch branch = state.branch(database);
+      long version = state.production().current().version();
+      if (branch.definition().baseVersion() == version) {
+        term.update(draft -> draft.end(task.done()));
+        return;
+      }
+      MergeResult diff = state.diff(branch);
+      if (!diff.isClean()) {
+        throw new Stopped(Refusals.conflict(branch.name(), diff));
+      }
+      plan(diff.forBranch(), new SwitchPlan.Anchor(version, diff.forProduction()), List.of());
+    });
+  }
+
+  void adopt(Task.Adopt merged) {
+    run(() ->
+        plan(
+            merged.change(),
+            new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE),
+            List.of()));
+  }
+
+  /** Plans the switch, unless an earlier run did, and drives it if there is anything to change. */
+  private void run(Runnable planner) {
+    if (!term.state().switches().containsKey(database)) {
+      leader.checkCancelled(task);
+      try {
+        planner.run();
+      } catch (SqlException invalid) {
+        throw new Stopped(Failure.of(invalid));
+      }
+    }
+    if (term.state().switches().containsKey(database)) {
+      driver.run(this);
+    }
+  }
+
+  private SchemaEditor.Result edit(List<String> statements) {
+    List<Ddl> parsed =
+        statements.stream()
+            .flatMap(text -> Parser.parse(text).stream())
+            .map(SchemaDriver::asDdl)
+            .toList();
+    long seed = leader.scheduler().random().nextLong();
+    return term.decide(draft ->
+        SchemaEditor.apply(
+            draft.state().schema(database),
+            parsed,
+            new EditContext(draft::nextNumber, draft.now(), seed)));
+  }
+
+  private static Ddl asDdl(Parsed parsed) {
+    if (parsed.statement() instanceof Ddl ddl) {
+      return ddl;
+    }
+    throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a schema change may hold only DDL");
+  }
+
+  private void requireEmptyTables(SchemaChange change) {
+    List<TableId> existing =
+        change.tables().stream()
+            .filter(table -> !(table instanceof TableChange.Created))
+            .map(TableChange::id)
+            .toList();
+    if (existing.isEmpty()) {
+      return;
+    }
+    for (SwitchRequests.Sizes sizes :
+        leader.production().askAll(new SwitchRequests.Measure(database))) {
+      for (SwitchRequests.TableSize size : sizes.tables()) {
+        if (size.rows() > 0 && existing.contains(size.table())) {
+          throw new Stopped(
+              Refusals.notEmpty(term.state().production().current().table(size.table())));
+        }
+      }
+    }
+  }
+
+  private void plan(SchemaChange change, SwitchPlan.@Nullable Anchor anchor, List<String> notices) {
+    term.update(draft ->
+        draft.put(
+            new Switch(
+                draft.nextNumber(),
+                database,
+                new SwitchPlan(draft.state().schema(database).version(), change, anchor),
+                notices)));
+    plannedNanos = OptionalLong.of(leader.scheduler().nanos());
+  }
+
+  @Override
+  public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
+    SwitchDriver.Built built = build.get();
+    if (built.misfitCount() > 0) {
+      throw new Stopped(Refusals.rowsDoNotFit(built));
+    }
+    return true;
+  }
+
+  @Override
+  public void swapped(Draft draft, Switch change, SwitchReport report) {
+    SwitchPlan.Anchor anchor = change.plan().anchor();
+    if (anchor == null) {
+      draft.add(new Edit.ChangeProduction(change.plan().change()));
+    } else if (task.command() instanceof Task.RunDdl) {
+      recordEdit(draft, anchor, report);
+    } else {
+      Branch branch = draft.state().branch(database);
+      draft.put(branch.with(branch.definition().rebased(anchor)));
+    }
+    if (task.command() instanceof Task.RunDdl(List<String> statements)) {
+      draft.audit(
+          task.user(),
+          "ddl",
+          task.databaseName(),
+          Ascii.truncate(String.join(";\n", statements), AUDITED_CHARACTERS, "..."));
+    }
+    draft.end(task.done(change.plan().fromVersion() + 1, change.notices()));
+  }
+
+  private void recordEdit(Draft draft, SwitchPlan.Anchor anchor, SwitchReport report) {
+    Branch branch = draft.state().branch(database);
+    if (plannedNanos.isPresent() && report.rowsTotal() >= ROWS_FOR_A_RATE) {
+      long millis =
+          Duration.ofNanos(leader.scheduler().nanos() - plannedNanos.getAsLong()).toMillis();
+      branch = branch.withRate(report.rowsTotal() * 1000 / Math.max(1, millis));
+    }
+    draft.put(branch.with(branch.definition().edited(anchor.edits(), task.user())));
+    var voided =
+        Failure.refused(
+            "the branch was edited after this merge was requested, which voids any approval; request it again");
+    draft
+        .state()
+        .latestMerge(database)
+        .filter(Merge::isOpen)
+        .ifPresent(merge -> draft.put(merge.stopped(voided, draft.now())));
+  }
+}

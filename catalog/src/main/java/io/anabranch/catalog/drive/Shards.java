@@ -1,0 +1,68 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.Router;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The shards of one cluster, asked all at once. */
+public final class Shards {
+  /** How long a shard may hold a request before it reports progress. */
+  public static final int POLL_MILLIS = 250;
+
+  /** Outlasts an election. A driver that runs out of it starts again from its durable state. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private final Router router;
+  private final Scheduler scheduler;
+
+  public Shards(Router router, Scheduler scheduler) {
+    this.router = router;
+    this.scheduler = scheduler;
+  }
+
+  public int count() {
+    return router.shardCount();
+  }
+
+  public NodeId leader(int shard) {
+    return router.leader(shard);
+  }
+
+  public <R> R ask(int shard, Request<R> request) {
+    return scheduler.await(router.call(shard, request, PATIENCE));
+  }
+
+  public <R> List<R> askAll(Request<R> request) {
+    return scheduler.await(router.callAll(request, PATIENCE));
+  }
+
+  public <R> List<R> askEach(IntFunction<Request<R>> request) {
+    return IntStream.range(0, count())
+        .mapToObj(shard -> router.call(shard, request.apply(shard), PATIENCE))
+        .toList()
+        .stream()
+        .map(scheduler::await)
+        .toList();
+  }
+
+  /** Returns the answers of the shards that gave one in time. */
+  public <R> List<R> askWhoever(Request<R> request, Duration patience) {
+    return IntStream.range(0, count())
+        .mapToObj(shard ->
+            router
+                .call(shard, request, patience)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty()))
+        .toList()
+        .stream()
+        .map(scheduler::await)
+        .flatMap(Optional::stream)
+        .toList();
+  }
+}

@@ -1,0 +1,264 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Switch;
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.SwitchRequests.Progress;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Takes a database's logged {@link Switch} through build, arm, decide and swap. Merges, DDL and
+ * rebases all go this way.
+ *
+ * <p>It keeps nothing that matters in memory. After any fault it is run again from the top, and
+ * first learns how the open attempt ended by proposing ABORT, which the decision record takes only
+ * if it is still empty.
+ */
+final class SwitchDriver {
+  /** What differs between the users of a switch. */
+  interface Owner {
+    /**
+     * Says whether to try the swap now. If not, it is asked again.
+     *
+     * @param build waits until every shard has built and verified its shadows
+     * @throws Stopped to abandon the switch
+     */
+    boolean clearToSwap(Supplier<Built> build);
+
+    /** Records the swap and ends the task, in the update that forgets the switch. */
+    void swapped(Draft draft, Switch change, SwitchReport report);
+  }
+
+  /** The state of shadows that are complete. */
+  record Built(SwitchReport report, List<Misfit.Listing> misfits) {
+    long misfitCount() {
+      return misfits.stream().mapToLong(Misfit.Listing::count).sum();
+    }
+  }
+
+  /** A shard that has voted gives the attempt up after about this long anyway. */
+  private static final Duration ARM_PATIENCE = Duration.ofSeconds(2);
+
+  private final Leader leader;
+  private final Term term;
+  private final CutGuard cuts;
+  private final Task task;
+  private final DatabaseId database;
+  private final Shards shards;
+
+  SwitchDriver(Leader leader, CutGuard cuts, Task task) {
+    this.leader = leader;
+    this.term = leader.term();
+    this.cuts = cuts;
+    this.task = task;
+    this.database = task.database();
+    this.shards = leader.shardsOf(database);
+  }
+
+  /** Runs the switch to its end, and ends the task. */
+  void run(Owner owner) {
+    if (current().openAttempt() != 0 && conclude(Outcome.ABORT, owner)) {
+      return;
+    }
+    Failure failure = current().failure();
+    if (failure == null) {
+      try {
+        swap(owner);
+        return;
+      } catch (Stopped stopped) {
+        failure = stopped.failure();
+        term.update(draft -> draft.put(current().failed(stopped.failure())));
+      }
+    }
+    cancel(failure);
+  }
+
+  private void swap(Owner owner) {
+    Failpoints.reach("catalog.switch.planned");
+    while (true) {
+      if (owner.clearToSwap(this::build)) {
+        Failpoints.reach("catalog.switch.built");
+        if (attempt(owner)) {
+          return;
+        }
+        leader.backOff(task, current().attempts());
+      }
+    }
+  }
+
+  private Built build() {
+    Switch change = current();
+    while (true) {
+      leader.checkCancelled(task);
+      List<Progress> reports =
+          shards.askAll(new SwitchRequests.Watch(database, change.id(), Shards.POLL_MILLIS));
+      if (any(reports, Phase.UNKNOWN)) {
+        reports = begin(change);
+      }
+      requireAlive(reports);
+      SwitchReport report = show(reports);
+      if (reports.stream()
+          .allMatch(shard -> shard.phase() == Phase.READY || shard.phase() == Phase.ARMED)) {
+        return new Built(report, reports.stream().map(Progress::misfits).toList());
+      }
+    }
+  }
+
+  private List<Progress> begin(Switch change) {
+    try {
+      List<Progress> reports =
+          shards.askAll(new SwitchRequests.Begin(database, change.id(), change.plan()));
+      Failpoints.reach("catalog.switch.begun");
+      return reports;
+    } catch (SqlException refusal) {
+      throw new Stopped(Failure.of(refusal));
+    }
+  }
+
+  private static void requireAlive(List<Progress> reports) {
+    for (int shard = 0; shard < reports.size(); shard++) {
+      Progress report = reports.get(shard);
+      if (report.phase() == Phase.FAILED || report.phase() == Phase.CANCELLED) {
+        throw new Stopped(
+            new Failure(
+                Problem.Kind.FAILED,
+                SqlState.INSUFFICIENT_RESOURCES,
+                "shard "
+                    + shard
+                    + " could not build the new tables: "
+                    + Objects.requireNonNullElse(report.failure(), "it gave the change up")));
+      }
+    }
+  }
+
+  private boolean attempt(Owner owner) {
+    leader.checkCancelled(task);
+    Switch change =
+        database.equals(DatabaseId.PRODUCTION)
+            ? cuts.openAttempt(this::openAttempt)
+            : openAttempt();
+    Failpoints.reach("catalog.switch.opened");
+    List<Progress> votes =
+        shards.askWhoever(
+            new SwitchRequests.Arm(database, change.id(), change.openAttempt()), ARM_PATIENCE);
+    Failpoints.reach("catalog.switch.armed");
+    boolean unanimous =
+        votes.stream().filter(vote -> vote.phase() == Phase.ARMED).count() == shards.count();
+    return conclude(
+        unanimous && !term.state().isCancelled(task) ? Outcome.COMMIT : Outcome.ABORT, owner);
+  }
+
+  private Switch openAttempt() {
+    return term.decide(draft -> {
+      Switch opened = current().attempting(draft.nextNumber());
+      draft.put(opened);
+      return opened;
+    });
+  }
+
+  /** Decides the open attempt, tells every shard, and returns whether they swapped. */
+  private boolean conclude(Outcome proposed, Owner owner) {
+    Switch change = current();
+    Outcome outcome =
+        shards.ask(
+            SwitchRequests.DECISION_SHARD,
+            new SwitchRequests.Decide(database, change.id(), change.openAttempt(), proposed));
+    Failpoints.reach("catalog.switch.decided");
+    SwitchReport report =
+        show(
+            shards.askAll(
+                new SwitchRequests.Finish(database, change.id(), change.openAttempt(), outcome)));
+    Failpoints.reach("catalog.switch.finished");
+    term.update(draft -> {
+      if (outcome == Outcome.COMMIT) {
+        draft.add(new Edit.RemoveSwitch(database));
+        owner.swapped(draft, change, report);
+      } else {
+        draft.put(change.aborted(report.longestBlockMicros()));
+      }
+    });
+    Metrics.counter(
+            "anabranch.catalog.swap.attempts", "outcome", outcome.name().toLowerCase(Locale.ROOT))
+        .increment();
+    return outcome == Outcome.COMMIT;
+  }
+
+  /** No attempt is open here, and each earlier one was aborted, so it cannot be too late. */
+  private void cancel(Failure failure) {
+    var cancel = new SwitchRequests.Cancel(database, current().id());
+    Failpoints.reach("catalog.switch.cancelling");
+    if (shards.ask(SwitchRequests.DECISION_SHARD, cancel).phase() == Phase.SWAPPED) {
+      throw new IllegalStateException(
+          "switch " + cancel.switchId() + " swapped without an open attempt");
+    }
+    shards.askAll(cancel);
+    Failpoints.reach("catalog.switch.cancelled");
+    term.update(draft -> {
+      draft.add(new Edit.RemoveSwitch(database));
+      draft.fail(task, failure);
+    });
+  }
+
+  private SwitchReport show(List<Progress> reports) {
+    Switch change = current();
+    List<MergeStatus.Shard> perShard =
+        IntStream.range(0, reports.size())
+            .mapToObj(shard -> {
+              Progress progress = reports.get(shard);
+              return new MergeStatus.Shard(
+                  shard,
+                  progress.swapPosition(),
+                  progress.rowsCopied(),
+                  progress.rowsTotal(),
+                  progress.misfits().count());
+            })
+            .toList();
+    long longestBlock =
+        reports.stream()
+            .mapToLong(Progress::longestBlockMicros)
+            .reduce(change.longestBlockMicros(), Math::max);
+    var report = new SwitchReport(perShard, change.attempts(), longestBlock);
+    boolean verifying = !any(reports, Phase.BUILDING) && any(reports, Phase.VERIFYING);
+    leader
+        .board()
+        .show(
+            task,
+            new ProgressBoard.Activity(
+                verifying ? "verifying" : "building",
+                report.rowsCopied(),
+                report.rowsTotal(),
+                Operation.Unit.ROWS,
+                verifying,
+                report));
+    return report;
+  }
+
+  private static boolean any(List<Progress> reports, Phase phase) {
+    return reports.stream().anyMatch(report -> report.phase() == phase);
+  }
+
+  private Switch current() {
+    return term.state().switchOf(database);
+  }
+}

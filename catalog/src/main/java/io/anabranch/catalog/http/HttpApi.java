@@ -1,0 +1,145 @@
+package io.anabranch.catalog.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Problem;
+import io.anabranch.catalog.service.ApiCall;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the API and the console's files over HTTP. */
+public final class HttpApi implements AutoCloseable {
+  private static final int MAX_BODY_BYTES = 64 << 10;
+  private static final int MAX_REQUESTS = 1_024;
+  private static final String BEARER = "Bearer ";
+  private final Function<ApiCall, ApiCall.Answer> catalog;
+  private final HttpServer server;
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Semaphore permits = new Semaphore(MAX_REQUESTS);
+
+  static {
+    // The JDK's server is configured only by properties, which it reads once.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("sun.net.httpserver.maxRspTime", "60");
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(4 * MAX_REQUESTS));
+  }
+
+  private HttpApi(Function<ApiCall, ApiCall.Answer> catalog, HttpServer server) {
+    this.catalog = catalog;
+    this.server = server;
+  }
+
+  /**
+   * Starts to serve {@code Catalog::answer}. Tokens cross the wire, so only a loopback address may
+   * go without TLS.
+   */
+  public static HttpApi start(
+      Function<ApiCall, ApiCall.Answer> catalog,
+      InetSocketAddress address,
+      @Nullable SSLContext tls)
+      throws IOException {
+    if (tls == null && !address.getAddress().isLoopbackAddress()) {
+      throw new IllegalArgumentException("the API needs TLS on " + address);
+    }
+    var api = new HttpApi(catalog, bind(address, tls));
+    api.server.createContext("/api/", api::serveApi);
+    api.server.createContext("/", ConsoleFiles::serve);
+    api.server.setExecutor(api.threads);
+    api.server.start();
+    return api;
+  }
+
+  private static HttpServer bind(InetSocketAddress address, @Nullable SSLContext tls)
+      throws IOException {
+    if (tls == null) {
+      return HttpServer.create(address, MAX_REQUESTS);
+    }
+    HttpsServer server = HttpsServer.create(address, MAX_REQUESTS);
+    server.setHttpsConfigurator(new HttpsConfigurator(tls));
+    return server;
+  }
+
+  public InetSocketAddress address() {
+    return server.getAddress();
+  }
+
+  private void serveApi(HttpExchange exchange) throws IOException {
+    ApiCall.Answer answer = answer(exchange);
+    send(
+        exchange,
+        answer.status(),
+        "application/json",
+        answer.body().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private ApiCall.Answer answer(HttpExchange exchange) throws IOException {
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+    if (body.length > MAX_BODY_BYTES) {
+      return ApiCall.Answer.of(
+          new Problem(
+              Problem.Kind.BAD_REQUEST,
+              "a request body may hold at most " + MAX_BODY_BYTES + " bytes"));
+    }
+    if (exchange.getRequestURI().getRawQuery() != null) {
+      return ApiCall.Answer.of(
+          new Problem(
+              Problem.Kind.BAD_REQUEST, "options go in the JSON body, not in the query string"));
+    }
+    String authorization =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    String requestId =
+        Objects.requireNonNullElseGet(
+            exchange.getRequestHeaders().getFirst(Endpoint.REQUEST_ID),
+            () -> UUID.randomUUID().toString());
+    var call =
+        new ApiCall(
+            exchange.getRequestMethod(),
+            exchange.getRequestURI().getRawPath(),
+            authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "",
+            requestId,
+            new String(body, StandardCharsets.UTF_8));
+    if (!permits.tryAcquire()) {
+      return ApiCall.Answer.of(
+          new Problem(Problem.Kind.UNAVAILABLE, "too many requests are in progress"));
+    }
+    try {
+      return catalog.apply(call);
+    } finally {
+      permits.release();
+    }
+  }
+
+  static void send(HttpExchange exchange, int status, String contentType, byte[] body)
+      throws IOException {
+    try (exchange) {
+      var headers = exchange.getResponseHeaders();
+      headers.set("Content-Type", contentType + "; charset=utf-8");
+      headers.set("Cache-Control", "no-store");
+      headers.set("X-Content-Type-Options", "nosniff");
+      headers.set(
+          "Content-Security-Policy",
+          "default-src 'self'; frame-ancestors 'none'; form-action 'none'; require-trusted-types-for 'script'");
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdown();
+  }
+}

@@ -1,0 +1,155 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.AuditLog;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Role;
+import io.anabranch.api.Users;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.UserPublisher;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.User;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** Manages users and their tokens, and shows the audit log. */
+final class Accounts {
+  /** The administrator whose token is in the cluster's credentials. */
+  static final String ADMIN = "admin";
+
+  private static final int MAX_USERS = 5_000;
+  private final Leader leader;
+  private final Term term;
+
+  Accounts(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  static Users.User view(User user) {
+    return new Users.User(user.name(), user.roles().stream().sorted().toList());
+  }
+
+  Users list() {
+    return new Users(term.state().users().values().stream().map(Accounts::view).toList());
+  }
+
+  AuditLog audit() {
+    return new AuditLog(List.copyOf(term.state().audit().sequencedValues().reversed()));
+  }
+
+  /** A repeated request gets a new token, since the first answer was lost. */
+  Users.Token add(Caller caller, String name, Messages.Roles request) {
+    Guards.requireName("user name", name);
+    Token token = Token.generate();
+    User user = token.toUser(name, roles(request));
+    change(
+        caller,
+        "user.add",
+        name,
+        describe(user.roles()),
+        draft -> {
+          if (draft.state().users().containsKey(name) && !isRepeat(draft, caller, name)) {
+            throw new ApiException(Kind.ALREADY_EXISTS, "user " + name + " already exists");
+          }
+          if (draft.state().users().size() >= MAX_USERS) {
+            throw Guards.refused("there are already " + MAX_USERS + " users");
+          }
+          draft.add(new Edit.PutUser(user));
+        });
+    return new Users.Token(name, token.text());
+  }
+
+  Users.User setRoles(Caller caller, String name, Messages.Roles request) {
+    Set<Role> roles = roles(request);
+    change(
+        caller,
+        "user.roles",
+        name,
+        describe(roles),
+        draft -> draft.add(new Edit.PutUser(existing(draft, name).with(roles))));
+    return new Users.User(name, List.copyOf(roles));
+  }
+
+  Users.Token replaceToken(Caller caller, String name) {
+    if (!caller.name().equals(name) && !caller.user().may(Role.ADMINISTRATOR)) {
+      throw new ApiException(
+          Kind.FORBIDDEN, "only an administrator may replace another user's token");
+    }
+    Token token = Token.generate();
+    change(
+        caller,
+        "user.token",
+        name,
+        "",
+        draft -> draft.add(new Edit.PutUser(token.toUser(name, existing(draft, name).roles()))));
+    return new Users.Token(name, token.text());
+  }
+
+  Messages.Empty remove(Caller caller, String name) {
+    change(
+        caller,
+        "user.remove",
+        name,
+        "",
+        draft -> {
+          if (!isRepeat(draft, caller, name)) {
+            draft.add(new Edit.RemoveUser(existing(draft, name).name()));
+          }
+        });
+    return Messages.Empty.EMPTY;
+  }
+
+  /** Tells the shards before it answers, so that a new password works at once where they are up. */
+  private void change(
+      Caller caller, String action, String name, String detail, Consumer<Draft> edit) {
+    if (name.equals(ADMIN)) {
+      throw Guards.refused("user " + ADMIN + " is fixed by the cluster's credentials");
+    }
+    term.update(draft -> {
+      edit.accept(draft);
+      draft.end(new Task.Result(caller.taskId(), name, 0, List.of(), null));
+      draft.audit(caller.name(), action, name, detail);
+    });
+    UserPublisher.forBothClusters(leader).forEach(publisher -> publisher.publish(term.state()));
+  }
+
+  private static boolean isRepeat(Draft draft, Caller caller, String name) {
+    Task.Result earlier = draft.state().results().get(caller.taskId());
+    return earlier != null && earlier.databaseName().equals(name);
+  }
+
+  private static User existing(Draft draft, String name) {
+    User user = draft.state().users().get(name);
+    if (user == null) {
+      throw new ApiException(Kind.NOT_FOUND, "user " + name + " does not exist");
+    }
+    return user;
+  }
+
+  private static Set<Role> roles(Messages.Roles request) {
+    List<Role> roles = request.roles();
+    if (roles == null || roles.isEmpty() || roles.stream().anyMatch(Objects::isNull)) {
+      throw new ApiException(
+          Kind.BAD_REQUEST,
+          "give one or more of these roles: " + describe(EnumSet.allOf(Role.class)));
+    }
+    return EnumSet.copyOf(roles);
+  }
+
+  static String describe(Set<Role> roles) {
+    return roles.stream()
+        .sorted()
+        .map(role -> role.name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining(", "));
+  }
+}

@@ -1,0 +1,195 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Problem;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Role;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.Stopped;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.User;
+import io.anabranch.net.CallException;
+import java.net.HttpURLConnection;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The API without its HTTP: who may call what, and what answers. Its methods block. */
+public final class ApiService {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiService.class);
+  private static final Set<Role> ANYONE = EnumSet.allOf(Role.class);
+  private static final Set<Role> DEVELOPERS = Set.of(Role.DEVELOPER);
+  private static final Set<Role> APPROVERS = Set.of(Role.APPROVER);
+  private static final Set<Role> REVIEWERS = EnumSet.of(Role.DEVELOPER, Role.APPROVER);
+  private static final Set<Role> ADMINISTRATORS = Set.of(Role.ADMINISTRATOR);
+  private final Nodes nodes;
+  private final User admin;
+  private final Routes leaderless = new Routes();
+
+  /** The endpoints that only the leader answers, for one term. */
+  public final class Leading {
+    private final Term term;
+    private final Routes routes = new Routes();
+
+    private Leading(Leader leader) {
+      term = leader.term();
+      routes.add(
+          Endpoint.URL,
+          ANYONE,
+          (caller, name, _) -> Databases.url(term.state(), nodes, caller, name));
+      routes.add(Endpoint.SCHEMA, ANYONE, (_, name, _) -> Databases.schema(term.state(), name));
+      addBranches(routes, new BranchCommands(leader), new BranchReports(leader));
+      addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
+      addAccounts(routes, new Accounts(leader));
+    }
+
+    /** Logs the built-in administrator, whose token the operator may have replaced. */
+    public void enrolAdmin() {
+      term.update(draft -> {
+        if (!admin.equals(draft.state().users().get(admin.name()))) {
+          draft.add(new Edit.PutUser(admin));
+        }
+      });
+    }
+
+    /** Answers, or throws {@link CallException.NotLeader} if the term is over. */
+    public ApiCall.Answer answer(ApiCall call) {
+      term.confirm();
+      return run(routes, term.state(), call);
+    }
+  }
+
+  public ApiService(Nodes nodes, Token adminToken) {
+    this.nodes = nodes;
+    this.admin = adminToken.toUser(Accounts.ADMIN, ADMINISTRATORS);
+    leaderless.add(Endpoint.STATUS, ANYONE, (_, _, _) -> nodes.status());
+    leaderless.add(Endpoint.LATENCY, ANYONE, (_, _, _) -> nodes.latency());
+  }
+
+  public Leading lead(Leader leader) {
+    return new Leading(leader);
+  }
+
+  /** Answers the questions about health, which matter most when there is no leader. */
+  public Optional<ApiCall.Answer> answerAlone(CatalogState local, ApiCall call) {
+    return leaderless.serves(call) ? Optional.of(run(leaderless, local, call)) : Optional.empty();
+  }
+
+  private static void addBranches(Routes routes, BranchCommands commands, BranchReports reports) {
+    routes.add(Endpoint.CREATE, DEVELOPERS, commands::create);
+    routes.add(Endpoint.DROP, DEVELOPERS, (caller, name, _) -> commands.drop(caller, name));
+    routes.add(Endpoint.PAUSE, DEVELOPERS, (caller, name, _) -> commands.pause(caller, name));
+    routes.add(Endpoint.RESUME, DEVELOPERS, (caller, name, _) -> commands.resume(caller, name));
+    routes.add(Endpoint.RESET, DEVELOPERS, (caller, name, _) -> commands.reset(caller, name));
+    routes.add(Endpoint.REBASE, DEVELOPERS, (caller, name, _) -> commands.rebase(caller, name));
+    routes.add(Endpoint.OPERATION, DEVELOPERS, (_, id, _) -> commands.follow(id));
+    routes.add(Endpoint.VERIFY, DEVELOPERS, (caller, name, _) -> reports.verify(caller, name));
+    routes.add(Endpoint.WAIT, REVIEWERS, (_, name, request) -> reports.waitFor(name, request));
+    routes.add(Endpoint.BRANCHES, REVIEWERS, (_, _, _) -> reports.list());
+    routes.add(Endpoint.BRANCH, REVIEWERS, (_, name, _) -> reports.status(name));
+    routes.add(Endpoint.MISFITS, REVIEWERS, (_, name, _) -> reports.misfits(name));
+  }
+
+  private static void addMerges(Routes routes, MergeCommands commands, MergeReports reports) {
+    routes.add(Endpoint.DIFF, REVIEWERS, (_, name, _) -> reports.diff(name));
+    routes.add(Endpoint.MERGES, REVIEWERS, (_, _, _) -> reports.history());
+    routes.add(Endpoint.MERGE, REVIEWERS, (_, name, _) -> reports.status(name));
+    routes.add(Endpoint.MERGE_WAIT, REVIEWERS, (_, name, _) -> reports.follow(name));
+    routes.add(
+        Endpoint.MERGE_REQUEST,
+        DEVELOPERS,
+        (caller, name, _) -> {
+          commands.request(caller, name);
+          return reports.status(name);
+        });
+    routes.add(
+        Endpoint.MERGE_APPROVE,
+        APPROVERS,
+        (caller, name, request) -> {
+          commands.approve(caller, name, request.revision());
+          return reports.status(name);
+        });
+    routes.add(
+        Endpoint.MERGE_APPLY,
+        REVIEWERS,
+        (caller, name, request) -> {
+          commands.apply(caller, name, request.postponeSwap());
+          return reports.status(name);
+        });
+    routes.add(
+        Endpoint.MERGE_SWAP,
+        REVIEWERS,
+        (caller, name, _) -> {
+          commands.swap(caller, name);
+          return reports.status(name);
+        });
+    routes.add(
+        Endpoint.MERGE_CANCEL,
+        REVIEWERS,
+        (caller, name, _) -> {
+          commands.cancel(caller, name);
+          return reports.status(name);
+        });
+  }
+
+  private static void addAccounts(Routes routes, Accounts accounts) {
+    routes.add(Endpoint.ME, ANYONE, (caller, _, _) -> Accounts.view(caller.user()));
+    routes.add(
+        Endpoint.USER_TOKEN, ANYONE, (caller, name, _) -> accounts.replaceToken(caller, name));
+    routes.add(Endpoint.USERS, ADMINISTRATORS, (_, _, _) -> accounts.list());
+    routes.add(Endpoint.USER_ADD, ADMINISTRATORS, accounts::add);
+    routes.add(Endpoint.USER_ROLES, ADMINISTRATORS, accounts::setRoles);
+    routes.add(
+        Endpoint.USER_REMOVE, ADMINISTRATORS, (caller, name, _) -> accounts.remove(caller, name));
+    routes.add(Endpoint.AUDIT, ADMINISTRATORS, (_, _, _) -> accounts.audit());
+  }
+
+  private ApiCall.Answer run(Routes routes, CatalogState state, ApiCall call) {
+    try {
+      return new ApiCall.Answer(
+          HttpURLConnection.HTTP_OK, routes.answer(authenticate(state, call), call));
+    } catch (CallException.NotLeader deposed) {
+      throw deposed;
+    } catch (RuntimeException failure) {
+      return ApiCall.Answer.of(problemOf(call, failure));
+    }
+  }
+
+  private static Problem problemOf(ApiCall call, RuntimeException failure) {
+    return switch (failure) {
+      case ApiException refusal -> refusal.problem();
+      case Stopped stopped -> stopped.failure().toProblem();
+      case SqlException error -> Failure.of(error).toProblem();
+      case CallException unreachable -> new Problem(Kind.UNAVAILABLE, unreachable.getMessage());
+      default -> {
+        LOG.error("{} failed", call, failure);
+        yield new Problem(Kind.FAILED, "internal error; see the catalog leader's log");
+      }
+    };
+  }
+
+  /** Hashes are compared, so the time that it takes says nothing about a token. */
+  private Caller authenticate(CatalogState state, ApiCall call) {
+    var token = new Token(call.token());
+    Bytes hash = token.hash();
+    User user =
+        Stream.concat(
+                Stream.of(admin),
+                state.users().values().stream().filter(other -> !other.name().equals(admin.name())))
+            .filter(candidate -> candidate.tokenHash().equals(hash))
+            .findFirst()
+            .orElseThrow(
+                () -> new ApiException(Kind.UNAUTHENTICATED, "the token is missing or not valid"));
+    Guards.requireName("request id", call.requestId());
+    return new Caller(user, token, call.requestId());
+  }
+}

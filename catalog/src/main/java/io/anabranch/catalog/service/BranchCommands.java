@@ -1,0 +1,199 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Role;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.state.Act;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Checks and queues the commands that change a branch, and reports how they are going. */
+final class BranchCommands {
+  private static final int MAX_BRANCHES = 500;
+  private static final Duration MAX_EXPIRY = Duration.ofDays(3650);
+  private final Leader leader;
+  private final Term term;
+
+  BranchCommands(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  Operation create(Caller caller, String name, Messages.CreateBranch request) {
+    Guards.requireName("branch name", name);
+    if (name.equalsIgnoreCase(CatalogState.PRODUCTION_NAME)) {
+      throw new ApiException(Kind.BAD_REQUEST, "a branch cannot be named " + name);
+    }
+    Long lifetime = request.expiresInSeconds();
+    if (lifetime != null && (lifetime < 1 || lifetime > MAX_EXPIRY.toSeconds())) {
+      throw new ApiException(
+          Kind.BAD_REQUEST, "a branch expires after 1 second to " + MAX_EXPIRY.toDays() + " days");
+    }
+    return submit(
+        caller,
+        "branch.create",
+        name,
+        draft -> {
+          CatalogState state = draft.state();
+          state
+              .findBranch(name)
+              .ifPresent(other -> {
+                throw new ApiException(
+                    Kind.ALREADY_EXISTS,
+                    "branch "
+                        + name
+                        + (other.phase() == Branch.Phase.DROPPING
+                            ? " is still being dropped"
+                            : " already exists"));
+              });
+          if (state.branches().size() >= MAX_BRANCHES) {
+            throw Guards.refused("there are already " + MAX_BRANCHES + " branches; drop one first");
+          }
+          var branch =
+              new Branch(
+                  new DatabaseId(draft.nextNumber()),
+                  name,
+                  new Act(caller.name(), draft.now()),
+                  lifetime == null ? null : draft.now().plusSeconds(lifetime),
+                  Branch.Phase.SEEDING,
+                  Branch.Definition.unedited(state.production().current().version()),
+                  0);
+          draft.put(branch);
+          draft.put(
+              new Task(caller.taskId(), branch, caller.name(), new Task.Create(request.paused())));
+        });
+  }
+
+  Operation drop(Caller caller, String name) {
+    return submit(
+        caller,
+        "branch.drop",
+        name,
+        draft -> {
+          Branch branch =
+              draft.state().findBranch(name).orElseThrow(() -> Guards.noSuchBranch(name));
+          requireOwner(caller, branch, "drop");
+          Guards.requireNoMergeUnderWay(draft.state(), branch);
+          draft.drop(caller.taskId(), branch, caller.name());
+        });
+  }
+
+  Operation pause(Caller caller, String name) {
+    return queue(caller, "branch.pause", name, new Task.Pause(), (_, _) -> {});
+  }
+
+  Operation resume(Caller caller, String name) {
+    return queue(caller, "branch.resume", name, new Task.Resume(), (_, _) -> {});
+  }
+
+  Operation reset(Caller caller, String name) {
+    return queue(
+        caller,
+        "branch.reset",
+        name,
+        new Task.Reset(),
+        (_, branch) -> requireOwner(caller, branch, "reset"));
+  }
+
+  Operation rebase(Caller caller, String name) {
+    return queue(caller, "branch.rebase", name, new Task.Rebase(), Guards::requireNoMergeUnderWay);
+  }
+
+  /** Reports once the operation has ended, or after a short wait. */
+  Operation follow(String id) {
+    return view(
+        term.awaitUntil(
+            state -> !state.tasks().containsKey(id), Duration.ofMillis(Shards.POLL_MILLIS)),
+        id);
+  }
+
+  private Operation queue(
+      Caller caller,
+      String action,
+      String name,
+      Task.Command command,
+      BiConsumer<CatalogState, Branch> guard) {
+    return submit(
+        caller,
+        action,
+        name,
+        draft -> {
+          Branch branch = Guards.branch(draft.state(), name);
+          guard.accept(draft.state(), branch);
+          Guards.enqueue(draft, new Task(caller.taskId(), branch, caller.name(), command));
+        });
+  }
+
+  private Operation submit(Caller caller, String action, String name, Consumer<Draft> start) {
+    term.update(draft -> {
+      if (!draft.state().knowsTask(caller.taskId())) {
+        start.accept(draft);
+        draft.audit(caller.name(), action, name, "");
+      }
+    });
+    return view(term.state(), caller.taskId());
+  }
+
+  private Operation view(CatalogState state, String id) {
+    Task task = state.tasks().get(id);
+    if (task != null) {
+      ProgressBoard.Activity activity = leader.board().of(id);
+      return new Operation(
+          id,
+          task.databaseName(),
+          false,
+          activity.text(),
+          activity.done(),
+          activity.total(),
+          activity.unit(),
+          null);
+    }
+    Task.Result result = state.results().get(id);
+    if (result == null) {
+      throw new ApiException(Kind.NOT_FOUND, "there is no recent operation " + id);
+    }
+    return new Operation(
+        id,
+        result.databaseName(),
+        true,
+        "ended",
+        0,
+        0,
+        Operation.Unit.ROWS,
+        result.failure() == null ? null : problem(result.databaseName(), result.failure()));
+  }
+
+  /** Only a drop cancels an operation. */
+  private static Problem problem(String branch, Failure failure) {
+    return failure.equals(Failure.CANCELLED)
+        ? new Problem(Kind.FAILED, "branch " + branch + " was dropped meanwhile")
+        : failure.toProblem();
+  }
+
+  private static void requireOwner(Caller caller, Branch branch, String verb) {
+    if (!caller.name().equals(branch.created().user()) && !caller.user().may(Role.ADMINISTRATOR)) {
+      throw new ApiException(
+          Kind.FORBIDDEN,
+          "only "
+              + branch.created().user()
+              + " or an administrator may "
+              + verb
+              + " branch "
+              + branch.name());
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package io.anabranch.catalog.service;
+
+import com.google.common.hash.Hashing;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.BranchList;
+import io.anabranch.api.BranchState;
+import io.anabranch.api.BranchStatus;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Misfits;
+import io.anabranch.api.Problem;
+import io.anabranch.api.Verification;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.MisfitViews;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.BranchRequests.BranchReport;
+import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.BranchRequests.ShardReport;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.ShardRequests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers questions about branches from what their shards report. */
+final class BranchReports {
+  /** The list of branches is still given while the branch cluster is down. */
+  private static final Duration LIST_PATIENCE = Duration.ofSeconds(1);
+
+  private static final int LISTED_MISFITS = 1_000;
+  private final Leader leader;
+  private final Term term;
+
+  BranchReports(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  BranchList list() {
+    CatalogState state = term.state();
+    List<ShardReport> shards =
+        state.branches().isEmpty()
+            ? List.of()
+            : leader.branches().askWhoever(new BranchRequests.Inspect(), LIST_PATIENCE);
+    return new BranchList(
+        state.branches().values().stream()
+            .filter(branch -> branch.phase() != Branch.Phase.DROPPING)
+            .map(branch ->
+                new BranchList.Entry(
+                    branch.name(),
+                    stateOf(state, branch, reportsOn(branch, shards)),
+                    branch.created().user(),
+                    branch.created().time().toString(),
+                    expiry(branch),
+                    state.latestMerge(branch.id()).map(Merge::state).orElse(null)))
+            .toList());
+  }
+
+  BranchStatus status(String name) {
+    CatalogState state = term.state();
+    Branch branch = Guards.branch(state, name);
+    List<ShardReport> reports = leader.branches().askAll(new BranchRequests.Inspect());
+    List<BranchStatus.Shard> shards =
+        IntStream.range(0, reports.size())
+            .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard)))
+            .toList();
+    return new BranchStatus(
+        name,
+        stateOf(state, branch, reportsOn(branch, reports)),
+        shards.stream().mapToLong(BranchStatus.Shard::misfitRows).sum(),
+        shards.stream().mapToLong(BranchStatus.Shard::ownRows).sum(),
+        shards,
+        branch.created().user(),
+        expiry(branch),
+        reports.stream().mapToLong(ShardReport::diskBytes).sum());
+  }
+
+  private static BranchStatus.Shard shardStatus(Branch branch, int shard, ShardReport report) {
+    return reportsOn(branch, List.of(report)).stream()
+        .findFirst()
+        .map(on ->
+            new BranchStatus.Shard(
+                shard,
+                on.startPosition(),
+                on.appliedPosition(),
+                on.productionPosition(),
+                on.lagMillis(),
+                on.misfitRows(),
+                on.ownRows()))
+        .orElseGet(() ->
+            new BranchStatus.Shard(shard, 0, 0, report.mirror().productionPosition(), 0, 0, 0));
+  }
+
+  Messages.Waited waitFor(String name, Messages.WaitFor request) {
+    Guards.branch(term.state(), name);
+    List<Long> positions =
+        request.positions() != null
+            ? request.positions()
+            : leader
+                .production()
+                .askAll(new ShardRequests.ReadPosition(DatabaseId.PRODUCTION))
+                .stream()
+                .map(ShardRequests.Position::value)
+                .toList();
+    if (positions.size() != leader.production().count()
+        || positions.stream().anyMatch(Objects::isNull)) {
+      throw new ApiException(Problem.Kind.BAD_REQUEST, "give one position for each shard");
+    }
+
+    CatalogState state =
+        term.awaitUntil(
+            next -> Guards.branch(next, name).phase() != Branch.Phase.SEEDING,
+            Duration.ofMillis(Shards.POLL_MILLIS));
+    Branch branch = Guards.branch(state, name);
+    if (branch.phase() == Branch.Phase.SEEDING) {
+      return new Messages.Waited(false, positions);
+    }
+    if (branch.phase() == Branch.Phase.PAUSED) {
+      throw Guards.refused("branch " + name + " is paused; run: anabranch branch resume " + name);
+    }
+    List<BranchReport> reports =
+        leader
+            .branches()
+            .askEach(shard ->
+                new BranchRequests.Await(branch.id(), positions.get(shard), Shards.POLL_MILLIS));
+    if (stateOf(state, branch, reports) == BranchState.NEEDS_REBASE) {
+      throw Guards.refused(
+          "branch " + name + " is not being fed; run: anabranch branch rebase " + name);
+    }
+    return new Messages.Waited(
+        IntStream.range(0, reports.size())
+            .allMatch(shard -> reports.get(shard).appliedPosition() >= positions.get(shard)),
+        positions);
+  }
+
+  Misfits misfits(String name) {
+    Branch branch = Guards.startedBranch(term.state(), name);
+    List<Misfit.Listing> listings =
+        leader.branches().askAll(new BranchRequests.ListMisfits(branch.id(), LISTED_MISFITS));
+    return new Misfits(
+        IntStream.range(0, listings.size())
+            .boxed()
+            .flatMap(shard ->
+                listings.get(shard).first().stream().map(misfit -> MisfitViews.of(shard, misfit)))
+            .toList(),
+        listings.stream().mapToLong(Misfit.Listing::count).sum());
+  }
+
+  /** Starts a verification, or reports on the one that a request with the same id started. */
+  Verification verify(Caller caller, String name) {
+    Branch branch = Guards.startedBranch(term.state(), name);
+    long id = Hashing.sha256().hashUnencodedChars(caller.taskId()).asLong() >>> 1;
+    List<BranchRequests.Verification> parts =
+        leader.branches().askAll(new BranchRequests.Verify(branch.id(), id, Shards.POLL_MILLIS));
+    List<Verification.Difference> differences = new ArrayList<>();
+    List<Verification.Shard> shards = new ArrayList<>();
+    for (int shard = 0; shard < parts.size(); shard++) {
+      BranchRequests.Verification part = parts.get(shard);
+      shards.add(new Verification.Shard(shard, part.position(), part.rowsChecked()));
+      for (BranchRequests.Difference row : part.differences()) {
+        differences.add(
+            new Verification.Difference(
+                row.table(),
+                shard,
+                MisfitViews.key(row.key()),
+                Verification.Kind.valueOf(row.kind().name())));
+      }
+    }
+    boolean finished = parts.stream().allMatch(BranchRequests.Verification::finished);
+    long differing = parts.stream().mapToLong(BranchRequests.Verification::differenceCount).sum();
+    return new Verification(
+        finished,
+        finished && differing == 0,
+        shards.stream().mapToLong(Verification.Shard::rowsChecked).sum(),
+        parts.stream().allMatch(BranchRequests.Verification::direct),
+        differing,
+        differences,
+        shards);
+  }
+
+  /** Takes the state from before the shards were asked, so that it covers what they report. */
+  private BranchState stateOf(CatalogState before, Branch branch, List<BranchReport> reports) {
+    return switch (branch.phase()) {
+      case SEEDING -> BranchState.SEEDING;
+      case PAUSED -> BranchState.PAUSED;
+      case LIVE, DROPPING ->
+          reports.stream().anyMatch(report -> report.feeding() == Feeding.NEEDS_REBASE)
+                  && !isBeingRebased(before, branch)
+                  && !isBeingRebased(term.state(), branch)
+              ? BranchState.NEEDS_REBASE
+              : BranchState.LIVE;
+    };
+  }
+
+  /** A branch may hold for a moment at its own merge's swap, which nobody need act on. */
+  private static boolean isBeingRebased(CatalogState state, Branch branch) {
+    return state
+        .latestMerge(branch.id())
+        .filter(merge ->
+            merge.state() == MergeStatus.State.SWAPPING
+                || state.tasks().containsKey(merge.adoptionId()))
+        .isPresent();
+  }
+
+  private static List<BranchReport> reportsOn(Branch branch, List<ShardReport> shards) {
+    return shards.stream()
+        .flatMap(shard -> shard.branches().stream())
+        .filter(report -> report.branch().equals(branch.id()))
+        .toList();
+  }
+
+  private static @Nullable String expiry(Branch branch) {
+    return branch.expires() == null ? null : branch.expires().toString();
+  }
+}

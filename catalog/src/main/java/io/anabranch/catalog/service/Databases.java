@@ -1,0 +1,46 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.Messages;
+import io.anabranch.api.Role;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.Set;
+
+/** Tells users where a database is, and what it holds. */
+final class Databases {
+  private Databases() {}
+
+  static Messages.DatabaseUrl url(CatalogState state, Nodes nodes, Caller caller, String name) {
+    boolean production = name.equals(CatalogState.PRODUCTION_NAME);
+    Routes.requireRole(caller, Set.of(production ? Role.APPLICATION : Role.DEVELOPER));
+    if (!production) {
+      Guards.branch(state, name);
+    }
+    Member gateway =
+        nodes.gateway(
+            production ? NodeKind.PRODUCTION_GATEWAY : NodeKind.BRANCH_GATEWAY,
+            caller.name() + "/" + name);
+    String password =
+        caller.token().password(production ? Token.Realm.PRODUCTION : Token.Realm.BRANCH);
+    return new Messages.DatabaseUrl(
+        "postgresql://%s:%s@%s/%s%s"
+            .formatted(
+                caller.name(),
+                password,
+                gateway.sqlAddress(),
+                name,
+                gateway.sqlTls() ? "?sslmode=verify-full" : ""));
+  }
+
+  static Messages.SchemaText schema(CatalogState state, String name) {
+    Schema schema =
+        state.schema(
+            name.equals(CatalogState.PRODUCTION_NAME)
+                ? DatabaseId.PRODUCTION
+                : Guards.startedBranch(state, name).id());
+    return new Messages.SchemaText(schema.version(), SqlPrinter.schema(schema));
+  }
+}

@@ -1,0 +1,145 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.DdlRequests.CancelDdl;
+import io.anabranch.protocol.control.DdlRequests.DdlProgress;
+import io.anabranch.protocol.control.DdlRequests.RunDdl;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Takes schema changes from gateways. */
+public final class DdlService {
+  private static final long MAX_CHARACTERS = 4 << 20;
+  private static final int MAX_WAIT_MILLIS = 10_000;
+  private final Leader leader;
+  private final Term term;
+
+  public DdlService(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  public DdlProgress run(Peer gateway, RunDdl request) {
+    String id = taskId(gateway, request.database(), request.id());
+    term.confirm();
+    term.update(draft -> {
+      if (!draft.state().knowsTask(id)) {
+        submit(draft, id, request);
+      }
+    });
+    Duration wait = Duration.ofMillis(Math.clamp(request.waitMillis(), 0, MAX_WAIT_MILLIS));
+    if (parkedAhead(
+            term.awaitUntil(
+                state -> !state.tasks().containsKey(id) || parkedAhead(state, id).isPresent(),
+                wait),
+            id)
+        .isPresent()) {
+      term.update(draft ->
+          parkedAhead(draft.state(), id)
+              .ifPresent(merge ->
+                  draft.fail(
+                      Objects.requireNonNull(draft.state().tasks().get(id)), heldBy(merge))));
+    }
+    Task.Result result = term.state().results().get(id);
+    if (result == null) {
+      ProgressBoard.Activity activity = leader.board().of(id);
+      return new DdlProgress(false, activity.done(), activity.total(), 0, List.of());
+    }
+    if (result.failure() != null) {
+      throw result.failure().toSqlException();
+    }
+    return new DdlProgress(true, 0, 0, result.schemaVersion(), result.notices());
+  }
+
+  /** A cancel that overtakes its change is remembered, so that the change never starts. */
+  public Done cancel(Peer gateway, CancelDdl request) {
+    String id = taskId(gateway, request.database(), request.id());
+    term.update(draft -> {
+      Task task = draft.state().tasks().get(id);
+      if (task != null) {
+        draft.cancel(task);
+      } else if (!draft.state().knowsTask(id)) {
+        draft.end(new Task.Result(id, "", 0, List.of(), Failure.CANCELLED));
+      }
+    });
+    return Done.DONE;
+  }
+
+  private static String taskId(Peer gateway, DatabaseId database, String id) {
+    if (database.equals(DatabaseId.PRODUCTION) != (gateway.kind() == NodeKind.PRODUCTION_GATEWAY)) {
+      throw new CallException.Refused("a gateway may change only its own cluster's schemas");
+    }
+    return "ddl:" + database.value() + ":" + id;
+  }
+
+  private static void submit(Draft draft, String id, RunDdl request) {
+    if (request.statements().stream().mapToLong(String::length).sum() > MAX_CHARACTERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "one schema change may hold at most " + MAX_CHARACTERS + " characters of DDL");
+    }
+    try {
+      Guards.enqueue(
+          draft,
+          new Task(
+              id,
+              request.database(),
+              editableName(draft.state(), request.database()),
+              request.user(),
+              new Task.RunDdl(request.statements()),
+              false));
+    } catch (ApiException refusal) {
+      throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());
+    }
+  }
+
+  private static String editableName(CatalogState state, DatabaseId database) {
+    if (database.equals(DatabaseId.PRODUCTION)) {
+      return CatalogState.PRODUCTION_NAME;
+    }
+    Branch branch = state.branches().get(database);
+    if (branch == null || branch.phase() == Branch.Phase.DROPPING) {
+      throw new SqlException(SqlState.INVALID_CATALOG_NAME, "this branch has been dropped");
+    }
+    Guards.requireNoMergeUnderWay(state, branch);
+    return branch.name();
+  }
+
+  /** A ready or blocked merge keeps production's turn until someone acts, which may take days. */
+  private static Optional<Merge> parkedAhead(CatalogState state, String id) {
+    Task task = state.tasks().get(id);
+    Task first = task == null ? null : state.queue(task.database()).getFirst();
+    return first != null
+            && !first.cancelled()
+            && first.command() instanceof Task.RunMerge(long mergeId)
+        ? Optional.of(state.merge(mergeId)).filter(Merge::isParked)
+        : Optional.empty();
+  }
+
+  private static Failure heldBy(Merge merge) {
+    return Failure.of(
+        new SqlException(
+            SqlState.OBJECT_IN_USE,
+            "production's schema is held by the merge of branch " + merge.branchName(),
+            null,
+            "Finish or cancel that merge first."));
+  }
+}

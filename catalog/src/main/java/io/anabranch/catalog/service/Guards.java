@@ -1,0 +1,67 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Task;
+import java.util.regex.Pattern;
+
+/** The checks that several commands share. Each throws {@link ApiException}. */
+final class Guards {
+  static final int MAX_QUEUED_TASKS = 256;
+
+  /** PostgreSQL's limit on the name of a database or a user. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,63}");
+
+  private Guards() {}
+
+  static void requireName(String what, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new ApiException(
+          Kind.BAD_REQUEST, "a " + what + " takes 1 to 63 letters, digits, _ and -");
+    }
+  }
+
+  static Branch branch(CatalogState state, String name) {
+    return state
+        .findBranch(name)
+        .filter(branch -> branch.phase() != Branch.Phase.DROPPING)
+        .orElseThrow(() -> noSuchBranch(name));
+  }
+
+  static ApiException noSuchBranch(String name) {
+    return new ApiException(Kind.NOT_FOUND, "branch " + name + " does not exist");
+  }
+
+  static Branch startedBranch(CatalogState state, String name) {
+    Branch branch = branch(state, name);
+    if (branch.phase() == Branch.Phase.SEEDING) {
+      throw refused("branch " + name + " is still seeding");
+    }
+    return branch;
+  }
+
+  static void requireNoMergeUnderWay(CatalogState state, Branch branch) {
+    if (state.latestMerge(branch.id()).filter(Merge::isUnderWay).isPresent()) {
+      throw refused(
+          "branch "
+              + branch.name()
+              + " is being merged; wait for the merge, or run: anabranch merge cancel "
+              + branch.name());
+    }
+  }
+
+  static void enqueue(Draft draft, Task task) {
+    if (draft.state().queue(task.database()).size() >= MAX_QUEUED_TASKS) {
+      throw refused(MAX_QUEUED_TASKS + " commands are already waiting on " + task.databaseName());
+    }
+    draft.put(task);
+  }
+
+  static ApiException refused(String message) {
+    return new ApiException(Kind.REFUSED, message);
+  }
+}

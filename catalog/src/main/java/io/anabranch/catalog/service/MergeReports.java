@@ -1,0 +1,190 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.Diff;
+import io.anabranch.api.MergeHistory;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Problem;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.MergePlanner;
+import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.drive.Refusals;
+import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.state.Act;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.sql.print.SqlPrinter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Shows diffs, merges and their history. */
+final class MergeReports {
+  private final Leader leader;
+  private final Term term;
+
+  MergeReports(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  Diff diff(String name) {
+    CatalogState state = term.state();
+    Branch branch = Guards.startedBranch(state, name);
+    MergeResult diff = state.diff(branch);
+    long baseVersion = branch.definition().baseVersion();
+    List<Schema> sides =
+        List.of(
+            state.production().at(baseVersion),
+            state.production().current(),
+            state.schema(branch.id()));
+    List<Diff.TableSides> tables =
+        Stream.concat(
+                branch.definition().edits().tables().stream(),
+                state.production().since(baseVersion).tables().stream())
+            .map(TableChange::id)
+            .distinct()
+            .map(id -> sideBySide(id, sides))
+            .toList();
+    return new Diff(
+        MergePlanner.changesOf(diff),
+        Refusals.conflictsOf(diff),
+        diff.warnings(),
+        tables,
+        branch.definition().revision());
+  }
+
+  private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {
+    List<Optional<Table>> versions = sides.stream().map(schema -> schema.findTable(id)).toList();
+    List<String> sql =
+        versions.stream()
+            .map(table ->
+                table.map(found -> SqlPrinter.schema(new Schema(0, List.of(found)))).orElse(""))
+            .toList();
+    return new Diff.TableSides(
+        versions.stream().flatMap(Optional::stream).findFirst().orElseThrow().name(),
+        sql.get(0),
+        sql.get(1),
+        sql.get(2));
+  }
+
+  MergeStatus status(String name) {
+    return view(term.state(), name);
+  }
+
+  /** Reports once the merge has settled, or after a short wait. */
+  MergeStatus follow(String name) {
+    return view(
+        term.awaitUntil(
+            state -> isSettled(state, latest(state, name)), Duration.ofMillis(Shards.POLL_MILLIS)),
+        name);
+  }
+
+  MergeHistory history() {
+    return new MergeHistory(
+        term.state().merges().sequencedValues().reversed().stream()
+            .map(merge -> {
+              Merge.Signatures signed = merge.signatures();
+              Instant ended = merge.standing().ended();
+              return new MergeHistory.Entry(
+                  merge.id(),
+                  merge.branchName(),
+                  merge.state(),
+                  signed.requested().user(),
+                  userOf(signed.approved()),
+                  userOf(signed.applied()),
+                  signed.requested().time().toString(),
+                  ended == null ? null : ended.toString(),
+                  merge.proposal().changes());
+            })
+            .toList());
+  }
+
+  private MergeStatus view(CatalogState state, String name) {
+    Merge merge = latest(state, name);
+    ProgressBoard.Activity live = leader.board().of(merge.taskId());
+    SwitchReport report =
+        merge.isOpen() && !live.report().shards().isEmpty()
+            ? live.report()
+            : merge.standing().report();
+    List<MergeStatus.Shard> shards =
+        report.shards().isEmpty()
+            ? IntStream.range(0, leader.production().count())
+                .mapToObj(shard -> new MergeStatus.Shard(shard, 0, 0, 0, 0))
+                .toList()
+            : report.shards();
+    Failure failure = merge.standing().failure();
+    return new MergeStatus(
+        merge.state() == State.BUILDING && live.verifying() ? State.VERIFYING : merge.state(),
+        report.rowsCopied(),
+        report.shards().isEmpty() ? merge.proposal().estimate().rows() : report.rowsTotal(),
+        report.attempts(),
+        report.longestBlockMicros() / 1000.0,
+        shards,
+        merge.id(),
+        name,
+        isSettled(state, merge),
+        merge.signatures().requested().user(),
+        userOf(merge.signatures().approved()),
+        merge.proposal().changes(),
+        warnings(state, merge),
+        merge.proposal().estimate(),
+        waitingFor(state, merge),
+        failure == null ? null : failure.toProblem());
+  }
+
+  private static boolean isSettled(CatalogState state, Merge merge) {
+    Task task = state.tasks().get(merge.taskId());
+    return task != null
+        ? merge.isParked() && !task.cancelled()
+        : !state.tasks().containsKey(merge.adoptionId());
+  }
+
+  private static List<String> warnings(CatalogState state, Merge merge) {
+    Task.Result adoption = state.results().get(merge.adoptionId());
+    if (adoption == null || adoption.failure() == null) {
+      return merge.proposal().warnings();
+    }
+    String warning =
+        "production is merged, but the branch could not take its schema ("
+            + adoption.failure().message()
+            + "); fix or reset the branch's rows, then rebase it";
+    return Stream.concat(merge.proposal().warnings().stream(), Stream.of(warning)).toList();
+  }
+
+  private static List<String> waitingFor(CatalogState state, Merge merge) {
+    if (merge.state() != State.QUEUED) {
+      return List.of();
+    }
+    return state.queue(DatabaseId.PRODUCTION).stream()
+        .takeWhile(task -> !task.id().equals(merge.taskId()))
+        .map(task ->
+            task.command() instanceof Task.RunMerge(long id)
+                ? state.merge(id).branchName()
+                : "DDL by " + task.user())
+        .toList();
+  }
+
+  private static Merge latest(CatalogState state, String name) {
+    return MergeCommands.latestMerge(state, Guards.branch(state, name), Problem.Kind.NOT_FOUND);
+  }
+
+  private static @Nullable String userOf(@Nullable Act act) {
+    return act == null ? null : act.user();
+  }
+}

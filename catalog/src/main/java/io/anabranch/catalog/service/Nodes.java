@@ -1,0 +1,147 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.ClusterStatus;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Problem;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.control.HealthRequests;
+import io.anabranch.protocol.control.HealthRequests.Health;
+import io.anabranch.protocol.control.HealthRequests.Latency;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Asks the nodes themselves how they are, which needs no catalog leader. */
+public final class Nodes {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private final List<Member> members;
+  private final Topology topology;
+  private final Transport transport;
+  private final Scheduler scheduler;
+
+  public Nodes(List<Member> members, Topology topology, Transport transport, Scheduler scheduler) {
+    this.members = members;
+    this.topology = topology;
+    this.transport = transport;
+    this.scheduler = scheduler;
+  }
+
+  ClusterStatus status() {
+    List<Optional<Health>> answers = ask(members, new HealthRequests.CheckHealth());
+    return new ClusterStatus(
+        IntStream.range(0, members.size())
+            .mapToObj(i ->
+                describe(members.get(i), answers.get(i).orElseGet(() -> silent(members.get(i)))))
+            .toList());
+  }
+
+  Messages.WriteLatency latency() {
+    Latency worst =
+        ask(ofKind(NodeKind.PRODUCTION_GATEWAY), new HealthRequests.SampleLatency()).stream()
+            .flatMap(Optional::stream)
+            .reduce(
+                new Latency(0, 0, 0, 0),
+                (a, b) ->
+                    new Latency(
+                        a.writes() + b.writes(),
+                        Math.max(a.p50Micros(), b.p50Micros()),
+                        Math.max(a.p99Micros(), b.p99Micros()),
+                        Math.max(a.maxMicros(), b.maxMicros())));
+    return new Messages.WriteLatency(
+        worst.writes(),
+        worst.p50Micros() / 1000.0,
+        worst.p99Micros() / 1000.0,
+        worst.maxMicros() / 1000.0);
+  }
+
+  /**
+   * Picks a gateway that is up, if any is. The same key gets the same one, and different keys
+   * spread.
+   */
+  Member gateway(NodeKind kind, String key) {
+    List<Member> gateways = new ArrayList<>(ofKind(kind));
+    if (gateways.isEmpty()) {
+      throw new ApiException(Problem.Kind.FAILED, "that cluster has no gateway");
+    }
+    if (gateways.size() == 1) {
+      return gateways.getFirst();
+    }
+    Collections.rotate(gateways, key.hashCode());
+    List<Optional<Health>> answers = ask(gateways, new HealthRequests.CheckHealth());
+    return gateways.get(
+        IntStream.range(0, gateways.size())
+            .filter(i -> answers.get(i).filter(health -> health.problem() == null).isPresent())
+            .findFirst()
+            .orElse(0));
+  }
+
+  private List<Member> ofKind(NodeKind kind) {
+    return members.stream().filter(member -> member.kind() == kind).toList();
+  }
+
+  private <R> List<Optional<R>> ask(List<Member> nodes, Request<R> request) {
+    return nodes.stream()
+        .map(node ->
+            transport
+                .call(node.id(), Topology.NODE_GROUP, request, TIMEOUT)
+                .thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty()))
+        .toList()
+        .stream()
+        .map(scheduler::await)
+        .toList();
+  }
+
+  private Health silent(Member member) {
+    List<List<NodeId>> groups =
+        switch (member.kind()) {
+          case PRODUCTION_SHARD -> topology.production();
+          case BRANCH_SHARD -> topology.branch();
+          case CATALOG -> List.of(topology.catalog());
+          case PRODUCTION_GATEWAY, BRANCH_GATEWAY -> List.of();
+        };
+    return new Health(
+        0,
+        member.dataDir(),
+        "it does not answer",
+        IntStream.range(0, groups.size())
+            .filter(shard -> groups.get(shard).contains(member.id()))
+            .mapToObj(shard -> new HealthRequests.ReplicaHealth(shard, false))
+            .toList());
+  }
+
+  private static ClusterStatus.Node describe(Member member, Health health) {
+    ClusterStatus.Cluster cluster =
+        switch (member.kind()) {
+          case PRODUCTION_SHARD, PRODUCTION_GATEWAY -> ClusterStatus.Cluster.PRODUCTION;
+          case BRANCH_SHARD, BRANCH_GATEWAY -> ClusterStatus.Cluster.BRANCH;
+          case CATALOG -> ClusterStatus.Cluster.CONTROL;
+        };
+    ClusterStatus.NodeRole role =
+        switch (member.kind()) {
+          case PRODUCTION_SHARD, BRANCH_SHARD -> ClusterStatus.NodeRole.SHARD;
+          case PRODUCTION_GATEWAY, BRANCH_GATEWAY -> ClusterStatus.NodeRole.GATEWAY;
+          case CATALOG -> ClusterStatus.NodeRole.CATALOG;
+        };
+    return new ClusterStatus.Node(
+        member.id().name(),
+        cluster,
+        role,
+        health.pid(),
+        health.dataDir(),
+        health.problem() == null,
+        health.replicas().stream()
+            .map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader()))
+            .toList(),
+        health.problem());
+  }
+}

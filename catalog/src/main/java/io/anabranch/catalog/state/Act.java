@@ -1,0 +1,6 @@
+package io.anabranch.catalog.state;
+
+import java.time.Instant;
+
+/** Who did something, and when. */
+public record Act(String user, Instant time) {}

@@ -1,0 +1,79 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import java.time.Instant;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One branch.
+ *
+ * @param rowsPerSecond how fast its last large DDL rebuilt rows, or 0
+ */
+public record Branch(
+    DatabaseId id,
+    String name,
+    Act created,
+    @Nullable Instant expires,
+    Phase phase,
+    Definition definition,
+    long rowsPerSecond) {
+  /** What the catalog has last brought about. Only the shards know whether it needs a rebase. */
+  public enum Phase {
+    SEEDING,
+    LIVE,
+    PAUSED,
+    DROPPING
+  }
+
+  /**
+   * The branch's schema, as edits to one version of production's.
+   *
+   * @param version of the branch's own schema
+   * @param revision counts DDL, and not rebases, so that an approval outlives other merges
+   * @param editors who wrote the edits, none of whom may approve them
+   */
+  public record Definition(
+      long baseVersion, SchemaChange edits, long version, long revision, Set<String> editors) {
+    public static Definition unedited(long productionVersion) {
+      return new Definition(productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of());
+    }
+
+    public Definition edited(SchemaChange allEdits, String editor) {
+      Set<String> allEditors = new TreeSet<>(editors);
+      allEditors.add(editor);
+      return new Definition(baseVersion, allEdits, version + 1, revision + 1, allEditors);
+    }
+
+    public Definition rebased(SwitchPlan.Anchor anchor) {
+      return new Definition(
+          anchor.productionVersion(),
+          anchor.edits(),
+          version + 1,
+          revision,
+          anchor.edits().isEmpty() ? Set.of() : editors);
+    }
+  }
+
+  public Branch with(Phase next) {
+    return new Branch(
+        id,
+        name,
+        created,
+        expires,
+        phase == Phase.DROPPING ? phase : next,
+        definition,
+        rowsPerSecond);
+  }
+
+  public Branch with(Definition next) {
+    return new Branch(id, name, created, expires, phase, next, rowsPerSecond);
+  }
+
+  public Branch withRate(long rate) {
+    return new Branch(id, name, created, expires, phase, definition, rate);
+  }
+}

@@ -1,0 +1,120 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.api.AuditLog;
+import io.anabranch.api.Json;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Done;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.StateMachine;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The catalog's state machine. It lives in memory, and is written out whole when the log has grown.
+ */
+public final class CatalogReplica implements StateMachine<Done> {
+  private static final Logger AUDIT = LoggerFactory.getLogger("audit");
+  private final Path folder;
+  private final Scheduler scheduler;
+  private final Supplier<RaftGroup<Done>> raft;
+  private final Consumer<Term> onLeading;
+  private volatile StateFile applied;
+  private volatile long durableIndex;
+  private @Nullable Term term;
+
+  /**
+   * Opens the state in a folder. The listener is called on the replica's loop and must not wait.
+   */
+  public CatalogReplica(
+      Path folder, Scheduler scheduler, Supplier<RaftGroup<Done>> raft, Consumer<Term> onLeading) {
+    this.folder = folder;
+    this.scheduler = scheduler;
+    this.raft = raft;
+    this.onLeading = onLeading;
+    this.applied = StateFile.read(folder);
+    this.durableIndex = applied.index();
+  }
+
+  /** Returns what this replica has applied, which may be out of date. */
+  public CatalogState state() {
+    return applied.state();
+  }
+
+  @Override
+  public long appliedIndex() {
+    return applied.index();
+  }
+
+  @Override
+  public List<Done> apply(List<Command> commands) {
+    var replay = new Replay(applied.state());
+    for (Command command : commands) {
+      for (Edit edit : Wire.decode(Edit.Batch.class, command.data()).edits()) {
+        replay.apply(edit);
+        if (term != null && edit instanceof Edit.Audit(AuditLog.Entry entry)) {
+          AUDIT.info("{}", Json.write(entry));
+        }
+      }
+      applied = new StateFile(command.index(), replay.state());
+    }
+    if (term != null) {
+      term.advance(applied.state());
+    }
+    return Collections.nCopies(commands.size(), Done.DONE);
+  }
+
+  @Override
+  public void startLeading(long number) {
+    term = new Term(number, raft.get(), scheduler, applied.state());
+    onLeading.accept(term);
+  }
+
+  @Override
+  public void stopLeading() {
+    if (term != null) {
+      term.end();
+      term = null;
+    }
+  }
+
+  @Override
+  public long durableIndex() {
+    return durableIndex;
+  }
+
+  @Override
+  public void flush() {
+    save(applied);
+  }
+
+  @Override
+  public long checkpoint(Path target) {
+    StateFile copy = applied;
+    copy.write(target);
+    return copy.index();
+  }
+
+  @Override
+  public CompletableFuture<Void> install(Path source) {
+    return scheduler
+        .offload(() -> save(StateFile.read(source)))
+        .thenAccept(installed -> applied = installed);
+  }
+
+  /** A flush may race with an install, and must not replace the newer file. */
+  private synchronized StateFile save(StateFile file) {
+    if (file.index() > durableIndex) {
+      file.write(folder);
+      durableIndex = file.index();
+    }
+    return file;
+  }
+}

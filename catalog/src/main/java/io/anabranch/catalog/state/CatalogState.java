@@ -1,0 +1,104 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.api.AuditLog;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.DatabaseId;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+
+/**
+ * All that the catalog knows, as an immutable value. Maps keep the order of first insertion.
+ *
+ * @param lastNumber the one counter behind every id, step, attempt and cut, so each of them only
+ *     rises
+ * @param usersVersion rises with each change to the users
+ */
+public record CatalogState(
+    long lastNumber,
+    ProductionHistory production,
+    SequencedMap<DatabaseId, Branch> branches,
+    SequencedMap<Long, Merge> merges,
+    SequencedMap<String, Task> tasks,
+    SequencedMap<String, Task.Result> results,
+    SequencedMap<DatabaseId, Switch> switches,
+    long usersVersion,
+    SequencedMap<String, User> users,
+    SequencedMap<Long, AuditLog.Entry> audit) {
+  public static final String PRODUCTION_NAME = "production";
+  static final CatalogState EMPTY =
+      new CatalogState(
+          0,
+          ProductionHistory.EMPTY,
+          empty(),
+          empty(),
+          empty(),
+          empty(),
+          empty(),
+          0,
+          empty(),
+          empty());
+
+  public Optional<Branch> findBranch(String name) {
+    return branches.values().stream().filter(branch -> branch.name().equals(name)).findFirst();
+  }
+
+  public Branch branch(DatabaseId id) {
+    return Objects.requireNonNull(branches.get(id));
+  }
+
+  public Merge merge(long id) {
+    return Objects.requireNonNull(merges.get(id));
+  }
+
+  public Switch switchOf(DatabaseId database) {
+    return Objects.requireNonNull(switches.get(database));
+  }
+
+  public Optional<Merge> latestMerge(DatabaseId branch) {
+    return merges.sequencedValues().reversed().stream()
+        .filter(merge -> merge.branch().equals(branch))
+        .findFirst();
+  }
+
+  /** Returns a database's tasks. The first is the one that runs. */
+  public List<Task> queue(DatabaseId database) {
+    return tasks.values().stream().filter(task -> task.database().equals(database)).toList();
+  }
+
+  public boolean isCancelled(Task task) {
+    Task current = tasks.get(task.id());
+    return current == null || current.cancelled();
+  }
+
+  public boolean knowsTask(String id) {
+    return tasks.containsKey(id) || results.containsKey(id);
+  }
+
+  public Schema schema(DatabaseId database) {
+    if (database.equals(DatabaseId.PRODUCTION)) {
+      return production.current();
+    }
+    Branch.Definition definition = branch(database).definition();
+    return definition
+        .edits()
+        .applyTo(production.at(definition.baseVersion()))
+        .withVersion(definition.version());
+  }
+
+  /** Merges a branch's edits with production as it is now. */
+  public MergeResult diff(Branch branch) {
+    long base = branch.definition().baseVersion();
+    return ThreeWayMerge.merge(
+        production.at(base), production.since(base), branch.definition().edits());
+  }
+
+  private static <K, V> SequencedMap<K, V> empty() {
+    return Collections.unmodifiableSequencedMap(new LinkedHashMap<>());
+  }
+}

@@ -1,0 +1,115 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.api.AuditLog;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** The edits of one atomic update, and the state as they leave it. */
+public final class Draft {
+  private final Replay replay;
+  private final Instant now;
+  private final List<Edit> edits = new ArrayList<>();
+
+  Draft(CatalogState state, Instant now) {
+    this.replay = new Replay(state);
+    this.now = now;
+  }
+
+  public CatalogState state() {
+    return replay.state();
+  }
+
+  public Instant now() {
+    return now;
+  }
+
+  /** Returns a number above all that were given before. */
+  public long nextNumber() {
+    long number = state().lastNumber() + 1;
+    if (!edits.isEmpty() && edits.getLast() instanceof Edit.Count) {
+      edits.removeLast();
+    }
+    add(new Edit.Count(number));
+    return number;
+  }
+
+  public void put(Branch branch) {
+    add(new Edit.PutBranch(branch));
+  }
+
+  public void put(Merge merge) {
+    add(new Edit.PutMerge(merge));
+  }
+
+  public void put(Task task) {
+    add(new Edit.PutTask(task));
+  }
+
+  public void put(Switch change) {
+    add(new Edit.PutSwitch(change));
+  }
+
+  public void end(Task.Result result) {
+    add(new Edit.EndTask(result));
+  }
+
+  /** Ends a task that is still waiting, and asks one that runs to stop. */
+  public void cancel(Task task) {
+    if (state().queue(task.database()).getFirst().id().equals(task.id())) {
+      put(task.cancel());
+    } else {
+      fail(task, Failure.CANCELLED);
+    }
+  }
+
+  /** Ends a task that has changed nothing, and with it the merge that it was to run. */
+  public void fail(Task task, Failure failure) {
+    end(task.failed(failure));
+    if (task.command() instanceof Task.RunMerge(long mergeId)) {
+      Merge merge = state().merge(mergeId).stopped(failure, now);
+      put(merge);
+      audit(
+          task.user(),
+          "merge." + merge.state().name().toLowerCase(Locale.ROOT),
+          merge.branchName(),
+          failure.equals(Failure.CANCELLED) ? "" : failure.message());
+    }
+  }
+
+  /** Queues the removal of a branch, and stops everything else that was asked of it. */
+  public void drop(String taskId, Branch branch, String user) {
+    state().queue(branch.id()).stream()
+        .filter(task -> !(task.command() instanceof Task.Drop))
+        .forEach(this::cancel);
+    state()
+        .latestMerge(branch.id())
+        .filter(Merge::isOpen)
+        .ifPresent(merge -> put(merge.stopped(Failure.CANCELLED, now)));
+    put(branch.with(Branch.Phase.DROPPING));
+    put(new Task(taskId, branch, user, new Task.Drop()));
+  }
+
+  public void audit(String user, String action, String subject, String detail) {
+    var last = state().audit().lastEntry();
+    add(
+        new Edit.Audit(
+            new AuditLog.Entry(
+                last == null ? 1 : last.getKey() + 1,
+                now.toString(),
+                user,
+                action,
+                subject,
+                detail)));
+  }
+
+  public void add(Edit edit) {
+    edits.add(edit);
+    replay.apply(edit);
+  }
+
+  List<Edit> edits() {
+    return edits;
+  }
+}

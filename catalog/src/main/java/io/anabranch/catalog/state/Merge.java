@@ -1,0 +1,117 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.api.Diff;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.MergeStatus.State;
+import io.anabranch.protocol.DatabaseId;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One merge of one revision of a branch.
+ *
+ * <p>REQUESTED becomes APPROVED, then QUEUED when it is applied, and BUILDING at its turn. With its
+ * shadows built it is BLOCKED by misfits, READY if the swap is postponed, or SWAPPING. A command
+ * takes BLOCKED and READY back to BUILDING. It ends as MERGED, CANCELLED or REFUSED.
+ */
+public record Merge(
+    long id,
+    DatabaseId branch,
+    String branchName,
+    long revision,
+    Proposal proposal,
+    Signatures signatures,
+    Standing standing) {
+  /** What reviewers are shown. */
+  public record Proposal(
+      List<Diff.Change> changes, List<String> warnings, MergeStatus.Estimate estimate) {}
+
+  /** Who moved the merge along. */
+  public record Signatures(Act requested, @Nullable Act approved, @Nullable Act applied) {}
+
+  /** Where the merge stands. */
+  public record Standing(
+      State state,
+      boolean postponeSwap,
+      SwitchReport report,
+      @Nullable Failure failure,
+      @Nullable Instant ended) {
+    public static final Standing REQUESTED =
+        new Standing(State.REQUESTED, false, SwitchReport.NONE, null, null);
+  }
+
+  public State state() {
+    return standing.state();
+  }
+
+  public boolean isOpen() {
+    return standing.ended() == null;
+  }
+
+  /**
+   * Returns whether it has been applied and has not ended, during which its branch cannot change.
+   */
+  public boolean isUnderWay() {
+    return isOpen() && signatures.applied() != null;
+  }
+
+  /** Returns whether it holds production's turn while it waits for a command. */
+  public boolean isParked() {
+    return state() == State.READY || state() == State.BLOCKED;
+  }
+
+  public String taskId() {
+    return "merge-" + id;
+  }
+
+  /** Names the task that gives the branch production's schema once it has merged. */
+  public String adoptionId() {
+    return "adopt-" + id;
+  }
+
+  public Merge with(Proposal next) {
+    return new Merge(id, branch, branchName, revision, next, signatures, standing);
+  }
+
+  public Merge approved(Act act) {
+    return with(new Signatures(signatures.requested(), act, null)).moved(State.APPROVED, false);
+  }
+
+  public Merge applied(Act act, boolean postponeSwap) {
+    return with(new Signatures(signatures.requested(), signatures.approved(), act))
+        .moved(State.QUEUED, postponeSwap);
+  }
+
+  public Merge moved(State next, boolean postponeSwap) {
+    return with(new Standing(next, postponeSwap, standing.report(), null, null));
+  }
+
+  public Merge built(State next, SwitchReport report, @Nullable Failure failure) {
+    return with(new Standing(next, standing.postponeSwap(), report, failure, null));
+  }
+
+  public Merge merged(SwitchReport report, Instant now) {
+    return with(new Standing(State.MERGED, false, report, null, now));
+  }
+
+  /** Ends the merge with production unchanged. */
+  public Merge stopped(Failure failure, Instant now) {
+    boolean cancelled = failure.equals(Failure.CANCELLED);
+    return with(
+        new Standing(
+            cancelled ? State.CANCELLED : State.REFUSED,
+            false,
+            standing.report(),
+            cancelled ? null : failure,
+            now));
+  }
+
+  private Merge with(Signatures next) {
+    return new Merge(id, branch, branchName, revision, proposal, next, standing);
+  }
+
+  private Merge with(Standing next) {
+    return new Merge(id, branch, branchName, revision, proposal, signatures, next);
+  }
+}

@@ -1,0 +1,117 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.api.AuditLog;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.DatabaseId;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
+
+/** Applies edits to a state, giving a new one. It is the same on every replica. */
+final class Replay {
+  /** Enough that a client which repeats a request still finds its result. */
+  private static final int KEPT_RESULTS = 2_000;
+
+  private static final int KEPT_MERGES = 5_000;
+  private static final int KEPT_AUDIT_ENTRIES = 10_000;
+
+  private long lastNumber;
+  private ProductionHistory production;
+  private SequencedMap<DatabaseId, Branch> branches;
+  private SequencedMap<Long, Merge> merges;
+  private SequencedMap<String, Task> tasks;
+  private SequencedMap<String, Task.Result> results;
+  private SequencedMap<DatabaseId, Switch> switches;
+  private long usersVersion;
+  private SequencedMap<String, User> users;
+  private SequencedMap<Long, AuditLog.Entry> audit;
+
+  Replay(CatalogState from) {
+    lastNumber = from.lastNumber();
+    production = from.production();
+    branches = from.branches();
+    merges = from.merges();
+    tasks = from.tasks();
+    results = from.results();
+    switches = from.switches();
+    usersVersion = from.usersVersion();
+    users = from.users();
+    audit = from.audit();
+  }
+
+  CatalogState state() {
+    return new CatalogState(
+        lastNumber,
+        production,
+        branches,
+        merges,
+        tasks,
+        results,
+        switches,
+        usersVersion,
+        users,
+        audit);
+  }
+
+  void apply(Edit edit) {
+    switch (edit) {
+      case Edit.Count(long number) -> lastNumber = number;
+      case Edit.ChangeProduction(SchemaChange change) ->
+          production = trimmed(production.then(change));
+      case Edit.PutBranch(Branch branch) -> branches = with(branches, branch.id(), branch);
+      case Edit.RemoveBranch(DatabaseId id) -> branches = without(branches, id);
+      case Edit.PutMerge(Merge merge) ->
+          merges = bounded(with(merges, merge.id(), merge), KEPT_MERGES, old -> !old.isOpen());
+      case Edit.PutTask(Task task) -> tasks = with(tasks, task.id(), task);
+      case Edit.EndTask(Task.Result result) -> {
+        tasks = without(tasks, result.id());
+        results = bounded(with(results, result.id(), result), KEPT_RESULTS, _ -> true);
+      }
+      case Edit.PutSwitch(Switch change) -> switches = with(switches, change.database(), change);
+      case Edit.RemoveSwitch(DatabaseId database) -> switches = without(switches, database);
+      case Edit.PutUser(User user) -> {
+        users = with(users, user.name(), user);
+        usersVersion++;
+      }
+      case Edit.RemoveUser(String name) -> {
+        users = without(users, name);
+        usersVersion++;
+      }
+      case Edit.Audit(AuditLog.Entry entry) ->
+          audit = bounded(with(audit, entry.sequence(), entry), KEPT_AUDIT_ENTRIES, _ -> true);
+    }
+  }
+
+  private ProductionHistory trimmed(ProductionHistory history) {
+    return history.from(
+        branches.values().stream()
+            .mapToLong(branch -> branch.definition().baseVersion())
+            .min()
+            .orElse(history.current().version()));
+  }
+
+  private static <K, V> SequencedMap<K, V> with(SequencedMap<K, V> map, K key, V value) {
+    var copy = new LinkedHashMap<>(map);
+    copy.put(key, value);
+    return Collections.unmodifiableSequencedMap(copy);
+  }
+
+  private static <K, V> SequencedMap<K, V> without(SequencedMap<K, V> map, K key) {
+    var copy = new LinkedHashMap<>(map);
+    copy.remove(key);
+    return Collections.unmodifiableSequencedMap(copy);
+  }
+
+  /** Drops the oldest entry that may go, once there are too many. */
+  private static <K, V> SequencedMap<K, V> bounded(
+      SequencedMap<K, V> map, int limit, Predicate<V> mayGo) {
+    return map.size() <= limit
+        ? map
+        : map.entrySet().stream()
+            .filter(entry -> mayGo.test(entry.getValue()))
+            .findFirst()
+            .map(entry -> without(map, entry.getKey()))
+            .orElse(map);
+  }
+}

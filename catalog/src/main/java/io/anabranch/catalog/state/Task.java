@@ -1,0 +1,77 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.DatabaseId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command that waits or runs in its database's queue. A database runs one at a time, in order.
+ *
+ * @param id chosen by whoever asked, so that asking again finds the same task
+ */
+public record Task(
+    String id,
+    DatabaseId database,
+    String databaseName,
+    String user,
+    Command command,
+    boolean cancelled) {
+  /** What is to be done. */
+  public sealed interface Command {}
+
+  /** Seeds the mirror if need be, and starts the branch at a cut. */
+  public record Create(boolean paused) implements Command {}
+
+  /** Holds the branch at a cut. */
+  public record Pause() implements Command {}
+
+  /** Feeds the branch again. */
+  public record Resume() implements Command {}
+
+  /** Discards the branch's own rows. */
+  public record Reset() implements Command {}
+
+  /** Removes the branch. */
+  public record Drop() implements Command {}
+
+  /** Runs statements as one change. */
+  public record RunDdl(List<String> statements) implements Command {}
+
+  /** Takes production's newer schema changes into the branch. */
+  public record Rebase() implements Command {}
+
+  /** Takes a merged branch to the version of production's schema that its merge made. */
+  public record Adopt(long productionVersion, SchemaChange change) implements Command {}
+
+  /** Applies a merge to production. */
+  public record RunMerge(long mergeId) implements Command {}
+
+  /** How a task ended. */
+  public record Result(
+      String id,
+      String databaseName,
+      long schemaVersion,
+      List<String> notices,
+      @Nullable Failure failure) {}
+
+  public Task(String id, Branch branch, String user, Command command) {
+    this(id, branch.id(), branch.name(), user, command, false);
+  }
+
+  public Result done() {
+    return done(0, List.of());
+  }
+
+  public Result done(long schemaVersion, List<String> notices) {
+    return new Result(id, databaseName, schemaVersion, notices, null);
+  }
+
+  public Result failed(Failure failure) {
+    return new Result(id, databaseName, 0, List.of(), failure);
+  }
+
+  Task cancel() {
+    return new Task(id, database, databaseName, user, command, true);
+  }
+}
