@@ -1,0 +1,121 @@
+package io.anabranch.protocol.client;
+
+import com.google.common.cache.CacheBuilder;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.Notice;
+import io.anabranch.protocol.ShardRequests.ReadNotice;
+import io.anabranch.protocol.sql.StatementRequests.Seen;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** A gateway's way into one cluster's shards. Any thread may use it, and its methods block. */
+public final class ClusterClient {
+  /** What any shard can answer is asked of this many, so that one being down costs no time. */
+  private static final int SHARDS_ASKED = 3;
+
+  private static final int DATABASES_CACHED = 1024;
+
+  private final Router router;
+  private final Scheduler scheduler;
+  private final Slots slots;
+  private final KeepAlives keepAlives;
+  private final AtomicLong cutId = new AtomicLong();
+  private final AtomicLongArray logIndexes;
+  private final Map<DatabaseId, DatabaseClient> databases =
+      CacheBuilder.newBuilder()
+          .maximumSize(DATABASES_CACHED)
+          .<DatabaseId, DatabaseClient>build()
+          .asMap();
+
+  public ClusterClient(Router router, Scheduler scheduler) {
+    this.router = router;
+    this.scheduler = scheduler;
+    this.slots = new Slots(scheduler.random().nextLong());
+    this.keepAlives = new KeepAlives(router, scheduler);
+    this.logIndexes = new AtomicLongArray(router.shardCount());
+  }
+
+  public int shardCount() {
+    return router.shardCount();
+  }
+
+  public DatabaseClient database(DatabaseId id) {
+    return databases.computeIfAbsent(id, _ -> new DatabaseClient(this, id));
+  }
+
+  /** Returns the notice that the catalog last finished posting, or a later one. */
+  public Notice notice() {
+    return askAny(new ReadNotice());
+  }
+
+  /** Returns the first answer of several shards, or the first error that one of them raises. */
+  public <R> R askAny(Request<R> request) {
+    var first = new CompletableFuture<R>();
+    int asked = Math.min(SHARDS_ASKED, shardCount());
+    var unanswered = new AtomicInteger(asked);
+    var calls = new ArrayList<CompletableFuture<R>>();
+    for (int shard = 0; shard < asked; shard++) {
+      CompletableFuture<R> call = router.call(shard, request);
+      calls.add(call);
+      call.whenComplete((answer, failure) -> {
+        if (failure == null) {
+          first.complete(answer);
+        } else if (unanswered.decrementAndGet() == 0
+            || Futures.cause(failure) instanceof SqlException) {
+          first.completeExceptionally(failure);
+        }
+      });
+    }
+    try {
+      return await(first);
+    } finally {
+      calls.forEach(call -> call.cancel(false));
+    }
+  }
+
+  /** Waits for a call that commits nothing, so that an unreachable shard is a plain error. */
+  <R> R await(CompletableFuture<R> call) {
+    try {
+      return scheduler.await(call);
+    } catch (CallException e) {
+      throw Errors.unavailable(e);
+    }
+  }
+
+  Seen seen(int shard) {
+    return new Seen(cutId.get(), logIndexes.get(shard));
+  }
+
+  void saw(int shard, Seen seen) {
+    if (seen.cutId() > cutId.get()) {
+      cutId.accumulateAndGet(seen.cutId(), Math::max);
+    }
+    logIndexes.accumulateAndGet(shard, seen.logIndex(), Math::max);
+  }
+
+  Router router() {
+    return router;
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  Slots slots() {
+    return slots;
+  }
+
+  KeepAlives keepAlives() {
+    return keepAlives;
+  }
+}

@@ -1,0 +1,83 @@
+package io.anabranch.protocol.client;
+
+import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.Lease;
+import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.ShardRequests.ReadPosition;
+import io.anabranch.protocol.ShardRequests.ReadSchema;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.Reply.Page;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Production or one branch, with the newest schema that any of its shards has shown. */
+public final class DatabaseClient {
+  private static final int COUNTER_SHARD = 0;
+
+  private final ClusterClient cluster;
+  private final DatabaseId id;
+  private volatile @Nullable Schema schema;
+
+  DatabaseClient(ClusterClient cluster, DatabaseId id) {
+    this.cluster = cluster;
+    this.id = id;
+  }
+
+  public DatabaseId id() {
+    return id;
+  }
+
+  /** Returns the cached schema, which may be behind but never goes back. */
+  public Schema schema() {
+    Schema cached = schema;
+    return cached == null ? refreshSchema() : cached;
+  }
+
+  /** Returns a schema that includes every switch that had finished at the call. */
+  public Schema refreshSchema() {
+    return learn(cluster.askAny(new ReadSchema(id)));
+  }
+
+  /** Returns, by shard, production's newest position or a branch's P. */
+  public List<Long> positions() {
+    return cluster.await(cluster.router().callAll(new ReadPosition(id), Router.PATIENCE)).stream()
+        .map(Position::value)
+        .toList();
+  }
+
+  /** Returns the first of {@code count} numbers that nobody else gets, none below the floor. */
+  public long lease(long counterId, long floor, long count) {
+    return cluster
+        .await(cluster.router().call(COUNTER_SHARD, new Lease(id, counterId, floor, count)))
+        .first();
+  }
+
+  public Session session() {
+    return new Session(cluster, this);
+  }
+
+  /** Returns the page that a finished statement gave, or throws what it gave instead. */
+  Page pageOf(int shard, Reply reply) {
+    return switch (reply) {
+      case Page page -> page;
+      case Reply.Stale stale -> throw new StaleSchemaException(learn(stale.schema()));
+      case Reply.Failed failed ->
+          throw failed.row() < 0
+              ? failed.error()
+              : new RejectedRowException(failed.error(), shard, failed.row());
+      case Reply.Running _, Reply.Forgotten _ ->
+          throw new IllegalStateException("the statement has not finished: " + reply);
+    };
+  }
+
+  private synchronized Schema learn(Schema shown) {
+    Schema cached = schema;
+    if (cached != null && cached.version() >= shown.version()) {
+      return cached;
+    }
+    schema = shown;
+    return shown;
+  }
+}

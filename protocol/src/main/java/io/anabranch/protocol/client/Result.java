@@ -1,0 +1,62 @@
+package io.anabranch.protocol.client;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.protocol.sql.Reply.Page;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a statement gave. Close it, or its shards keep their snapshots. */
+public final class Result implements AutoCloseable {
+  private final List<Rows> streams = new ArrayList<>();
+  private final List<Bytes> moved = new ArrayList<>();
+  private long count;
+  private boolean misfits;
+
+  private Result() {}
+
+  static Result of(Plan plan, List<Page> pages) {
+    var result = new Result();
+    pages.forEach(page -> result.add(plan, page, null));
+    return result;
+  }
+
+  static Result streaming(Plan plan, List<Cursor> cursors) {
+    var result = new Result();
+    cursors.forEach(cursor -> result.add(plan, cursor.next(), cursor));
+    return result;
+  }
+
+  private void add(Plan plan, Page first, @Nullable Cursor cursor) {
+    streams.add(new Rows(plan.resultTypes(), first, cursor));
+    moved.addAll(first.moved());
+    count += first.count();
+    misfits |= first.misfits();
+  }
+
+  /** Returns how many rows were written or locked. */
+  public long count() {
+    return count;
+  }
+
+  /** Returns whether the table has misfits, of which the client must be warned. */
+  public boolean misfits() {
+    return misfits;
+  }
+
+  /** Returns the rows that left their shard, which the caller must insert where they belong. */
+  public List<Bytes> moved() {
+    return moved;
+  }
+
+  /** Returns each shard's rows, in shard order. */
+  public List<Rows> streams() {
+    return streams;
+  }
+
+  @Override
+  public void close() {
+    streams.forEach(Rows::close);
+  }
+}

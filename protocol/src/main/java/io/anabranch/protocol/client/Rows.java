@@ -1,0 +1,38 @@
+package io.anabranch.protocol.client;
+
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.sql.Reply.Page;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a result that come from one shard. */
+public final class Rows {
+  private final List<Type> types;
+  private final @Nullable Cursor cursor;
+  private Page page;
+  private int next;
+
+  Rows(List<Type> types, Page first, @Nullable Cursor cursor) {
+    this.types = types;
+    this.page = first;
+    this.cursor = cursor;
+  }
+
+  /** Returns the next row, or null after the last. */
+  public @Nullable List<@Nullable Object> next() {
+    while (next == page.rows().size()) {
+      if (cursor == null || !page.more()) {
+        return null;
+      }
+      page = cursor.next();
+      next = 0;
+    }
+    return page.rows().get(next++).decode(types);
+  }
+
+  void close() {
+    if (cursor != null) {
+      cursor.close();
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.anabranch.protocol.client;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.Reply.Page;
+import io.anabranch.protocol.sql.StatementRequests.Answer;
+import io.anabranch.protocol.sql.StatementRequests.Commit;
+import io.anabranch.protocol.sql.StatementRequests.Committed;
+import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.Participant;
+import io.anabranch.protocol.sql.StatementRequests.Rewind;
+import io.anabranch.protocol.sql.StatementRequests.Rollback;
+import io.anabranch.protocol.sql.StatementRequests.Seen;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.TransactionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction at READ COMMITTED over any shards. A statement that fails is undone, and leaves the
+ * transaction usable. It is for one thread.
+ */
+public final class Transaction {
+  /** Undoing only frees locks early: a shard that misses it undoes at the next step, or expires. */
+  private static final Duration UNDO_PATIENCE = Duration.ofSeconds(1);
+
+  /** A statement that has been sent. It must be awaited before the transaction is used again. */
+  public interface Running {
+    Result await();
+  }
+
+  /** The transaction's part on one shard. */
+  private static final class Part {
+    long token;
+    int lastSent;
+    int keepThrough;
+
+    /** The first step that wrote or locked something, or none. */
+    int firstEffect = Integer.MAX_VALUE;
+
+    boolean hasEffects() {
+      return firstEffect <= keepThrough;
+    }
+  }
+
+  private final Session session;
+  private final ClusterClient cluster;
+  private final TransactionId id;
+  private final SortedMap<Integer, Part> parts = new TreeMap<>();
+  private final Map<TableId, Long> firstVersions = new HashMap<>();
+  private int steps;
+  private boolean ended;
+
+  Transaction(Session session) {
+    this.session = session;
+    this.cluster = session.cluster();
+    this.id = cluster.slots().take();
+  }
+
+  public Result execute(Plan plan, Map<Integer, Arguments> shards) {
+    return start(plan, shards).await();
+  }
+
+  /** Sends a statement, so that the caller can prepare the next while it runs. */
+  public Running start(Plan plan, Map<Integer, Arguments> shards) {
+    if (ended) {
+      throw new IllegalStateException("the transaction has ended");
+    }
+    session.cancellation().check();
+    int number = ++steps;
+    if (!plan.operation().locks()) {
+      return () -> used(plan, session.query(plan, shards, shard -> step(shard, number)));
+    }
+    TableId table = plan.operation().table();
+    long firstVersion =
+        table == null
+            ? plan.schemaVersion()
+            : firstVersions.getOrDefault(table, plan.schemaVersion());
+    var requests = new TreeMap<Integer, Execute>();
+    shards.forEach((shard, arguments) ->
+        requests.put(
+            shard,
+            new Execute(step(shard, number), session.statement(plan, arguments), firstVersion)));
+    var calls = new HashMap<Integer, CompletableFuture<Answer>>();
+    // Other statements go shard by shard, so that two of them lock in one order and cannot
+    // deadlock.
+    if (plan.operation() instanceof Operation.Insert insert && insert.onConflict() == null) {
+      requests.forEach((shard, request) -> calls.put(shard, send(shard, request)));
+    }
+    return () -> used(plan, finish(plan, number, requests, calls));
+  }
+
+  /** Returns a savepoint. */
+  public int mark() {
+    return steps;
+  }
+
+  /** Undoes the statements since a savepoint, and frees their locks. */
+  public void rollbackTo(int mark) {
+    int number = ++steps;
+    var calls = new ArrayList<CompletableFuture<?>>();
+    parts.forEach((shard, part) -> {
+      if (part.lastSent > mark) {
+        part.keepThrough = Math.min(part.keepThrough, mark);
+        part.firstEffect = part.hasEffects() ? part.firstEffect : Integer.MAX_VALUE;
+        calls.add(cluster.router().call(shard, new Rewind(step(shard, number)), UNDO_PATIENCE));
+      }
+    });
+    awaitUndoing(calls);
+  }
+
+  /** Commits on every shard or none, and ends the transaction either way. */
+  public void commit() {
+    int number = ++steps;
+    List<Participant> participants =
+        parts.entrySet().stream()
+            .filter(entry -> entry.getValue().hasEffects())
+            .map(entry -> new Participant(entry.getKey(), step(entry.getKey(), number)))
+            .toList();
+    boolean outcomeKnown = true;
+    try {
+      if (!participants.isEmpty()) {
+        commit(participants);
+        participants.forEach(participant -> leave(participant.shard()));
+      }
+    } catch (SqlException e) {
+      outcomeKnown = e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+      throw e;
+    } finally {
+      end(outcomeKnown);
+    }
+  }
+
+  /** Ends the transaction without effect. Does nothing if it has ended. */
+  public void rollback() {
+    end(true);
+  }
+
+  private void commit(List<Participant> participants) {
+    // Taking turns spreads the work of deciding, which would otherwise fall on the low shards.
+    Participant decider = participants.get((int) (id.sequence() % participants.size()));
+    List<Participant> others =
+        participants.stream().filter(other -> other.shard() != decider.shard()).toList();
+    Seen seen = cluster.seen(decider.shard());
+    Committed committed =
+        session.awaitCommit(
+            false,
+            cluster
+                .router()
+                .callWith(
+                    decider.shard(),
+                    repeated -> new Commit(decider.step(), others, seen, repeated),
+                    Router.PATIENCE));
+    cluster.saw(decider.shard(), committed.seen());
+    session.committed(committed.positions());
+  }
+
+  private void end(boolean outcomeKnown) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    var calls = new ArrayList<CompletableFuture<?>>();
+    for (int shard : List.copyOf(parts.keySet())) {
+      calls.add(cluster.router().call(shard, new Rollback(id), UNDO_PATIENCE));
+      leave(shard);
+    }
+    awaitUndoing(calls);
+    if (outcomeKnown) {
+      cluster.slots().giveBack(id);
+    }
+  }
+
+  private Result finish(
+      Plan plan,
+      int number,
+      SortedMap<Integer, Execute> requests,
+      Map<Integer, CompletableFuture<Answer>> calls) {
+    var pages = new ArrayList<Page>(requests.size());
+    session.cancellation().watch(id, requests.keySet());
+    try {
+      long rows = 0;
+      for (var entry : requests.entrySet()) {
+        Page page = awaitPage(entry.getKey(), entry.getValue(), calls.get(entry.getKey()));
+        pages.add(page);
+        rows += page.count();
+        if (plan.operation() instanceof Operation.Select select
+            && select.order().isEmpty()
+            && entry.getValue().statement().arguments().satisfiedBy(rows)) {
+          break;
+        }
+      }
+    } catch (RuntimeException e) {
+      rollbackTo(number - 1);
+      throw e;
+    } finally {
+      session.cancellation().unwatch();
+    }
+    return Result.of(plan, pages);
+  }
+
+  private Page awaitPage(int shard, Execute request, @Nullable CompletableFuture<Answer> sent) {
+    session.cancellation().check();
+    Answer answer = cluster.await(sent == null ? send(shard, request) : sent);
+    while (answer.reply() instanceof Reply.Running) {
+      session.cancellation().check();
+      answer = cluster.await(send(shard, request));
+    }
+    Page page = session.database().pageOf(shard, answer.reply());
+    Part part = join(shard);
+    part.token = answer.token();
+    part.keepThrough = request.step().number();
+    if (page.count() > 0) {
+      part.firstEffect = Math.min(part.firstEffect, part.keepThrough);
+    }
+    return page;
+  }
+
+  private CompletableFuture<Answer> send(int shard, Execute request) {
+    join(shard).lastSent = request.step().number();
+    return cluster.router().call(shard, request);
+  }
+
+  /** A part with nothing to keep needs no token, and so outlives a change of its shard's leader. */
+  private Step step(int shard, int number) {
+    Part part = parts.get(shard);
+    return part == null || !part.hasEffects()
+        ? new Step(id, 0, number, 0)
+        : new Step(id, part.token, number, part.keepThrough);
+  }
+
+  private Result used(Plan plan, Result result) {
+    TableId table = plan.operation().table();
+    if (table != null) {
+      firstVersions.putIfAbsent(table, plan.schemaVersion());
+    }
+    return result;
+  }
+
+  private Part join(int shard) {
+    return parts.computeIfAbsent(
+        shard,
+        _ -> {
+          cluster.keepAlives().add(shard, id);
+          return new Part();
+        });
+  }
+
+  private void leave(int shard) {
+    parts.remove(shard);
+    cluster.keepAlives().remove(shard, id);
+  }
+
+  private void awaitUndoing(List<CompletableFuture<?>> calls) {
+    if (!calls.isEmpty()) {
+      cluster
+          .scheduler()
+          .await(
+              CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                  .exceptionally(failure -> null));
+    }
+  }
+}

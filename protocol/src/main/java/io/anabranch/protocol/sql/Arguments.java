@@ -1,0 +1,45 @@
+package io.anabranch.protocol.sql;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.row.KeyRange;
+import java.util.List;
+
+/**
+ * What varies between executions of a {@link Plan}, and between its shards.
+ *
+ * @param keys whole primary keys, ascending and distinct
+ * @param ranges ascending and disjoint; used when there are no keys
+ * @param rows encoded rows to insert
+ * @param limit the most rows that a select returns from this shard
+ */
+public record Arguments(
+    Tuple parameters,
+    Environment environment,
+    List<Bytes> keys,
+    List<KeyRange> ranges,
+    List<Bytes> rows,
+    long limit) {
+  public static final long NO_LIMIT = -1;
+
+  public Arguments withKeys(List<Bytes> newKeys) {
+    return new Arguments(parameters, environment, newKeys, List.of(), rows, limit);
+  }
+
+  public Arguments withRanges(List<KeyRange> newRanges) {
+    return new Arguments(parameters, environment, List.of(), newRanges, rows, limit);
+  }
+
+  public Arguments withRows(List<Bytes> newRows) {
+    return new Arguments(parameters, environment, List.of(), List.of(), newRows, limit);
+  }
+
+  public Arguments withLimit(long newLimit) {
+    return new Arguments(parameters, environment, keys, ranges, rows, newLimit);
+  }
+
+  /** Returns whether a result of this many rows is all that was asked for. */
+  public boolean satisfiedBy(long rowCount) {
+    return limit != NO_LIMIT && rowCount >= limit;
+  }
+}

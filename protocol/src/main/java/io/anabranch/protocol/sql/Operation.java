@@ -1,0 +1,151 @@
+package io.anabranch.protocol.sql;
+
+import io.anabranch.model.expr.Aggregate;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a statement that one shard runs, and that is the same for every execution. */
+public sealed interface Operation {
+  /** Returns the types of the values in each row of the result. */
+  List<Type> resultTypes();
+
+  /** Returns the table that it reads or writes, if any. */
+  @Nullable TableId table();
+
+  /** Returns whether it takes locks, and so needs a transaction on the shard. */
+  default boolean locks() {
+    return true;
+  }
+
+  /**
+   * The rows of a table that pass the filter, among the keys or ranges of the {@link Arguments}.
+   *
+   * @param index the index that the ranges belong to, or null for the primary key
+   */
+  record Source(TableId table, @Nullable IndexId index, boolean reverse, @Nullable Expr filter) {}
+
+  /** Whether a select locks its rows, and what it does about a row that is locked already. */
+  enum Locking {
+    NONE,
+    WAIT,
+    NOWAIT,
+    SKIP_LOCKED
+  }
+
+  /** A column's new value, of the column's type, computed from the old row. */
+  record Assignment(ColumnId column, Expr value) {}
+
+  /**
+   * What an insert does about a row that is in its way. Its expressions see that row's columns, and
+   * the proposed row's as parameters that follow the plan's own.
+   *
+   * @param arbiter a unique index or the primary key, or null for any of them
+   * @param assignments empty to do nothing
+   */
+  record OnConflict(
+      @Nullable IndexId arbiter, List<Assignment> assignments, @Nullable Expr condition) {}
+
+  /** Reads rows, sorted by {@code order} or else as they are scanned. */
+  record Select(Source source, List<Expr> output, List<Index.Part> order, Locking locking)
+      implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return typesOf(output);
+    }
+
+    @Override
+    public TableId table() {
+      return source.table();
+    }
+
+    @Override
+    public boolean locks() {
+      return locking != Locking.NONE;
+    }
+  }
+
+  /**
+   * Aggregates in part. A result row is a group's values, then the state of each aggregate. A group
+   * may appear more than once.
+   */
+  record Summarize(Source source, List<Expr> groups, List<Aggregate> aggregates)
+      implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return Stream.concat(
+              groups.stream().map(Expr::type),
+              aggregates.stream().map(aggregate -> Type.of(Type.Kind.BYTEA)))
+          .toList();
+    }
+
+    @Override
+    public TableId table() {
+      return source.table();
+    }
+
+    @Override
+    public boolean locks() {
+      return false;
+    }
+  }
+
+  /** Inserts the rows of the {@link Arguments}, after computing their generated columns. */
+  record Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning)
+      implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return typesOf(returning);
+    }
+  }
+
+  /** Changes rows. One whose shard key now lives elsewhere is deleted, and handed back as moved. */
+  record Update(Source source, List<Assignment> assignments, List<Expr> returning)
+      implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return typesOf(returning);
+    }
+
+    @Override
+    public TableId table() {
+      return source.table();
+    }
+  }
+
+  /** Deletes rows. */
+  record Delete(Source source, List<Expr> returning) implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return typesOf(returning);
+    }
+
+    @Override
+    public TableId table() {
+      return source.table();
+    }
+  }
+
+  /** Locks keys that belong to no table until the transaction ends, and counts those it got. */
+  record Advisory(boolean waits) implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return List.of();
+    }
+
+    @Override
+    public @Nullable TableId table() {
+      return null;
+    }
+  }
+
+  private static List<Type> typesOf(List<Expr> expressions) {
+    return expressions.stream().map(Expr::type).toList();
+  }
+}

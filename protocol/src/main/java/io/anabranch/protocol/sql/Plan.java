@@ -1,0 +1,57 @@
+package io.anabranch.protocol.sql;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation on one version of a schema. It is encoded once, and shards keep it compiled under
+ * those bytes, so an execution pays for neither again.
+ */
+public final class Plan {
+  /** What the bytes hold. */
+  public record Definition(Operation operation, List<Type> parameterTypes) {}
+
+  private final long schemaVersion;
+  private final Definition definition;
+  private final List<Type> resultTypes;
+  private final Bytes encoded;
+
+  public Plan(long schemaVersion, Operation operation, List<Type> parameterTypes) {
+    this.schemaVersion = schemaVersion;
+    this.definition = new Definition(operation, List.copyOf(parameterTypes));
+    this.resultTypes = operation.resultTypes();
+    this.encoded = Wire.encode(Definition.class, definition);
+  }
+
+  public long schemaVersion() {
+    return schemaVersion;
+  }
+
+  public Operation operation() {
+    return definition.operation();
+  }
+
+  public List<Type> resultTypes() {
+    return resultTypes;
+  }
+
+  public Bytes encoded() {
+    return encoded;
+  }
+
+  /** Returns arguments with these parameters, that cover the whole table and have no limit. */
+  public Arguments arguments(List<@Nullable Object> parameters, Environment environment) {
+    return new Arguments(
+        Tuple.of(definition.parameterTypes(), parameters),
+        environment,
+        List.of(),
+        List.of(KeyRange.ALL),
+        List.of(),
+        Arguments.NO_LIMIT);
+  }
+}

@@ -1,0 +1,54 @@
+package io.anabranch.protocol.sql;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A shard's answer to a statement. */
+public sealed interface Reply {
+  /**
+   * A result, or the next part of one.
+   *
+   * @param count how many rows were written or locked
+   * @param moved rows that an update deleted here because they belong on another shard
+   * @param more whether to fetch another page; a long scan also pauses with an empty one
+   * @param misfits whether the table has misfits, of which the client must be warned
+   */
+  record Page(List<Tuple> rows, long count, List<Bytes> moved, boolean more, boolean misfits)
+      implements Reply {
+    public static final Page EMPTY = new Page(List.of(), 0, List.of(), false, false);
+  }
+
+  /**
+   * The statement was undone.
+   *
+   * @param row which row of an insert failed, or -1
+   */
+  record Failed(
+      SqlState state, String message, @Nullable String detail, @Nullable String hint, int row)
+      implements Reply {
+    public static Failed of(SqlException error) {
+      return of(error, -1);
+    }
+
+    public static Failed of(SqlException error, int row) {
+      return new Failed(error.state(), error.getMessage(), error.detail(), error.hint(), row);
+    }
+
+    public SqlException error() {
+      return new SqlException(state, message, detail, hint);
+    }
+  }
+
+  /** The statement was planned on an earlier schema than this one, and did nothing. */
+  record Stale(Schema schema) implements Reply {}
+
+  /** The statement is still running. Sending it again goes on waiting for it. */
+  record Running() implements Reply {}
+
+  /** The shard has forgotten outcomes that are newer than the request, and so did nothing. */
+  record Forgotten() implements Reply {}
+}

@@ -1,0 +1,103 @@
+package io.anabranch.protocol.sql;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.net.Done;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+
+/** What gateways send to shard leaders to run statements. Every request may be repeated. */
+public final class StatementRequests {
+  /** How often a gateway vouches for its transactions and cursors. */
+  public static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
+
+  /** The position of a commit that wrote nothing. */
+  public static final long NO_POSITION = -1;
+
+  private StatementRequests() {}
+
+  /**
+   * A request's place in its transaction. The shard refuses a number below one that it has seen,
+   * and first undoes whatever came after {@code keepThrough}. That one rule makes retries,
+   * statement rollback and savepoints safe against lost and late messages.
+   *
+   * @param token names the transaction's state in one leader's memory; 0 before it has any
+   */
+  public record Step(TransactionId transaction, long token, int number, int keepThrough) {}
+
+  /** An encoded {@link Plan} and its arguments. */
+  public record Statement(
+      DatabaseId database, long schemaVersion, Bytes plan, Arguments arguments) {}
+
+  /**
+   * What a gateway has seen, which it passes on with each write.
+   *
+   * @param cutId the newest cut on any shard; this shard marks it before it commits
+   * @param logIndex an index of this shard's log from before the first copy of the request was sent
+   */
+  public record Seen(long cutId, long logIndex) {}
+
+  /** A reply, the transaction's token, and the position if the statement committed. */
+  public record Answer(Reply reply, long token, long position, Seen seen) {}
+
+  /** Reads without locks, from one snapshot. */
+  public record Query(Step step, Statement statement) implements Request<Reply> {}
+
+  /** Reads a later page of the query that took this step. The first page is number 0. */
+  public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {
+    @Override
+    public Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /** Ends a query before its last page. */
+  public record CloseCursor(TransactionId transaction, int step) implements Request<Done> {}
+
+  /**
+   * Writes or locks rows, and commits at once.
+   *
+   * @param repeated whether another copy may be under way, which must then never take effect later
+   */
+  public record Autocommit(
+      TransactionId transaction, Statement statement, Seen seen, boolean repeated)
+      implements Request<Answer> {}
+
+  /**
+   * Writes or locks rows in a transaction.
+   *
+   * @param firstVersion the schema version on which the transaction first used the table
+   */
+  public record Execute(Step step, Statement statement, long firstVersion)
+      implements Request<Answer> {}
+
+  /** Only takes the step, which stops a running statement and undoes what is not kept. */
+  public record Rewind(Step step) implements Request<Done> {}
+
+  /** Fails the transaction's running statement with 57014, unless it is already committing. */
+  public record Interrupt(TransactionId transaction) implements Request<Done> {}
+
+  /** Rolls a transaction back, unless it is already committing. */
+  public record Rollback(TransactionId transaction) implements Request<Done> {}
+
+  /** Vouches for transactions and their cursors. A shard ends those that nobody vouches for. */
+  public record KeepAlive(List<TransactionId> transactions) implements Request<Done> {
+    @Override
+    public Lane lane() {
+      return Lane.CONTROL;
+    }
+  }
+
+  /** A transaction's last step on one shard. */
+  public record Participant(int shard, Step step) {}
+
+  /** Commits on this shard and on the others, all or none. This shard decides. */
+  public record Commit(Step step, List<Participant> others, Seen seen, boolean repeated)
+      implements Request<Committed> {}
+
+  /** The commit's position on each shard on which it wrote. */
+  public record Committed(SortedMap<Integer, Long> positions, Seen seen) {}
+}

@@ -1,0 +1,185 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Operation.Assignment;
+import io.anabranch.protocol.sql.Operation.Source;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.protocol.sql.Tuple;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A plan's expressions, compiled for its table. Any thread may evaluate them. */
+public final class CompiledPlan {
+  private record Setter(int field, Evaluator value) {}
+
+  private final Plan.Definition definition;
+  private final Layout layout;
+  private final RowCodec codec;
+  private final @Nullable Source source;
+  private final @Nullable Evaluator condition;
+  private final List<Evaluator> output;
+  private final List<Type> resultTypes;
+  private final List<Evaluator> keys;
+  private final List<Evaluator> aggregated;
+  private final List<Setter> setters;
+
+  /** The expressions of an operation, by the part that they play. */
+  private record Parts(
+      @Nullable Source source,
+      @Nullable Expr condition,
+      List<Expr> output,
+      List<Expr> keys,
+      List<Expr> aggregated,
+      List<Assignment> assignments) {
+    static Parts reading(Source source, List<Expr> output, List<Expr> keys, List<Expr> aggregated) {
+      return new Parts(source, source.filter(), output, keys, aggregated, List.of());
+    }
+
+    static Parts writing(
+        @Nullable Source source,
+        @Nullable Expr condition,
+        List<Expr> returning,
+        List<Assignment> assignments) {
+      return new Parts(source, condition, returning, List.of(), List.of(), assignments);
+    }
+
+    static Parts of(Operation operation) {
+      return switch (operation) {
+        case Operation.Select select ->
+            reading(
+                select.source(),
+                select.output(),
+                select.order().stream().map(Index.Part::value).toList(),
+                List.of());
+        case Operation.Summarize summary ->
+            reading(
+                summary.source(),
+                List.of(),
+                summary.groups(),
+                summary.aggregates().stream()
+                    .map(aggregate -> Objects.requireNonNullElse(aggregate.argument(), Exprs.TRUE))
+                    .toList());
+        case Operation.Insert insert ->
+            insert.onConflict() == null
+                ? writing(null, null, insert.returning(), List.of())
+                : writing(
+                    null,
+                    insert.onConflict().condition(),
+                    insert.returning(),
+                    insert.onConflict().assignments());
+        case Operation.Update update ->
+            writing(
+                update.source(),
+                update.source().filter(),
+                update.returning(),
+                update.assignments());
+        case Operation.Delete delete ->
+            writing(delete.source(), delete.source().filter(), delete.returning(), List.of());
+        case Operation.Advisory _ -> writing(null, null, List.of(), List.of());
+      };
+    }
+  }
+
+  CompiledPlan(Plan.Definition definition, TableRules rules) {
+    Parts parts = Parts.of(definition.operation());
+    this.definition = definition;
+    this.layout = rules.layout();
+    this.codec = rules.codec();
+    this.source = parts.source();
+    this.condition =
+        parts.condition() == null ? null : Evaluator.compile(parts.condition(), layout);
+    this.output = compile(parts.output(), layout);
+    this.resultTypes = definition.operation().resultTypes();
+    this.keys = compile(parts.keys(), layout);
+    this.aggregated = compile(parts.aggregated(), layout);
+    this.setters =
+        parts.assignments().stream()
+            .map(set ->
+                new Setter(
+                    rules.field(set.column()), Evaluator.compile(set.value(), rules.layout())))
+            .toList();
+  }
+
+  public Operation operation() {
+    return definition.operation();
+  }
+
+  /** Returns where the rows come from, for any operation but an insert. */
+  public Source source() {
+    return Objects.requireNonNull(source);
+  }
+
+  public Frame frame(Arguments arguments) {
+    return new Frame(layout, parameters(arguments), arguments.environment());
+  }
+
+  /** Returns a frame for ON CONFLICT, in which the proposed row follows the parameters. */
+  public Frame frame(Arguments arguments, Bytes proposedRow) {
+    var parameters = new ArrayList<>(parameters(arguments));
+    parameters.addAll(codec.decode(proposedRow));
+    return new Frame(layout, parameters, arguments.environment());
+  }
+
+  /** Returns whether the frame's row passes the filter, or the condition of ON CONFLICT. */
+  public boolean matches(Frame frame) {
+    return condition == null || condition.test(frame);
+  }
+
+  public Tuple output(Frame frame) {
+    return Tuple.of(resultTypes, evaluate(output, frame));
+  }
+
+  /** Returns the row, which must be the frame's, after the assignments. */
+  public Bytes assign(Frame frame, Bytes row) {
+    var values = new ArrayList<>(codec.decode(row));
+    for (Setter setter : setters) {
+      values.set(setter.field(), setter.value().evaluate(frame));
+    }
+    return codec.encode(values);
+  }
+
+  /** Returns the values by which the frame's row is sorted or grouped. */
+  List<@Nullable Object> keys(Frame frame) {
+    return evaluate(keys, frame);
+  }
+
+  List<Evaluator> aggregated() {
+    return aggregated;
+  }
+
+  List<Type> resultTypes() {
+    return resultTypes;
+  }
+
+  RowCodec codec() {
+    return codec;
+  }
+
+  private List<@Nullable Object> parameters(Arguments arguments) {
+    return arguments.parameters().decode(definition.parameterTypes());
+  }
+
+  private static List<Evaluator> compile(List<Expr> expressions, Layout layout) {
+    return expressions.stream().map(expression -> Evaluator.compile(expression, layout)).toList();
+  }
+
+  private static List<@Nullable Object> evaluate(List<Evaluator> evaluators, Frame frame) {
+    var values = new ArrayList<@Nullable Object>(evaluators.size());
+    for (Evaluator evaluator : evaluators) {
+      values.add(evaluator.evaluate(frame));
+    }
+    return values;
+  }
+}

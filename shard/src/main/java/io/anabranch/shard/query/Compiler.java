@@ -1,0 +1,79 @@
+package io.anabranch.shard.query;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import java.util.Objects;
+
+/** Compiles plans and tables' rules, and keeps the recent ones. It is for one thread. */
+public final class Compiler {
+  private static final int PLAN_BYTES_CACHED = 2 << 20;
+  private static final int TABLES_CACHED = 2048;
+
+  /** A plan, which is compiled unless it concerns no table. */
+  public sealed interface Compiled {}
+
+  /** A plan on a table. */
+  public record OnTable(CompiledPlan plan, TableRules rules) implements Compiled {}
+
+  /** A plan that takes advisory locks. */
+  public record Advisory(boolean waits) implements Compiled {}
+
+  private record PlanKey(DatabaseId database, long schemaVersion, Bytes plan) {}
+
+  private record TableKey(DatabaseId database, long schemaVersion, TableId table) {}
+
+  private final Cache<PlanKey, Compiled> plans =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(PLAN_BYTES_CACHED)
+          .weigher((PlanKey key, Compiled plan) -> 256 + key.plan().length())
+          .build();
+  private final Cache<TableKey, TableRules> tables =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(TABLES_CACHED).build();
+
+  public Compiled compile(DatabaseId database, Schema schema, Bytes plan) {
+    var key = new PlanKey(database, schema.version(), plan);
+    Compiled compiled = plans.getIfPresent(key);
+    if (compiled == null) {
+      compiled = compile(database, schema, Wire.decode(Plan.Definition.class, plan));
+      plans.put(key, compiled);
+    }
+    return compiled;
+  }
+
+  public TableRules rules(DatabaseId database, Schema schema, TableId table) {
+    var key = new TableKey(database, schema.version(), table);
+    TableRules rules = tables.getIfPresent(key);
+    if (rules == null) {
+      rules =
+          new TableRules(
+              schema.tables().stream()
+                  .filter(candidate -> candidate.id().equals(table))
+                  .findFirst()
+                  .orElseThrow(() ->
+                      new SqlException(
+                          SqlState.UNDEFINED_TABLE,
+                          "the table does not exist in schema version " + schema.version())));
+      tables.put(key, rules);
+    }
+    return rules;
+  }
+
+  private Compiled compile(DatabaseId database, Schema schema, Plan.Definition definition) {
+    if (definition.operation() instanceof Operation.Advisory advisory) {
+      return new Advisory(advisory.waits());
+    }
+    TableRules rules =
+        rules(database, schema, Objects.requireNonNull(definition.operation().table()));
+    return new OnTable(new CompiledPlan(definition, rules), rules);
+  }
+}

@@ -1,0 +1,83 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Accumulator;
+import io.anabranch.model.expr.Aggregate;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Tuple;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Aggregates by group. When it holds many groups it gives them out and starts afresh. */
+final class GroupingSink implements Sink {
+  private static final int GROUP_BYTES = 64;
+
+  private record Group(List<@Nullable Object> values, List<Accumulator> accumulators) {}
+
+  private final CompiledPlan plan;
+  private final List<Aggregate> aggregates;
+  private final KeyCodec groupCodec;
+  private final boolean growing;
+  private final Map<Bytes, Group> groups = new LinkedHashMap<>();
+  private long bytes;
+
+  GroupingSink(CompiledPlan plan, Operation.Summarize summary) {
+    this.plan = plan;
+    this.aggregates = summary.aggregates();
+    this.groupCodec = KeyCodec.forTypes(summary.groups().stream().map(Expr::type).toList());
+    this.growing =
+        aggregates.stream()
+            .anyMatch(aggregate -> aggregate.distinct() || aggregate.type().isText());
+  }
+
+  @Override
+  public boolean add(Frame frame, Bytes row) {
+    List<@Nullable Object> values = plan.keys(frame);
+    Bytes key = values.isEmpty() ? Bytes.EMPTY : groupCodec.encode(values);
+    Group group = groups.get(key);
+    if (group == null) {
+      group = new Group(values, aggregates.stream().map(Aggregate::newAccumulator).toList());
+      groups.put(key, group);
+      bytes += key.length() + GROUP_BYTES * (1L + aggregates.size());
+    }
+    for (int i = 0; i < aggregates.size(); i++) {
+      group.accumulators().get(i).add(plan.aggregated().get(i).evaluate(frame));
+    }
+    if (growing) {
+      bytes += row.length();
+    }
+    return true;
+  }
+
+  @Override
+  public boolean full() {
+    return bytes >= 4L * Scan.PAGE_BYTES;
+  }
+
+  @Override
+  public List<Tuple> take(boolean ended) {
+    if (!ended && !full()) {
+      return List.of();
+    }
+    var page = new ArrayList<Tuple>(groups.size());
+    for (Group group : groups.values()) {
+      var values = new ArrayList<>(group.values());
+      group.accumulators().forEach(accumulator -> values.add(accumulator.state()));
+      page.add(Tuple.of(plan.resultTypes(), values));
+    }
+    groups.clear();
+    bytes = 0;
+    return page;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return groups.isEmpty();
+  }
+}

@@ -1,0 +1,84 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Tuple;
+import io.anabranch.shard.role.TableReader;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/**
+ * A filtered pass over one table, a slice at a time. A slice does bounded work, so that scans take
+ * turns and can be cancelled. It is for one thread at a time.
+ */
+public final class Scan implements AutoCloseable {
+  static final int PAGE_BYTES = 512 << 10;
+
+  /** A statement with a limit may need few candidates, so it asks for few at a time. */
+  private static final int FEW_CANDIDATES_BYTES = 4 << 10;
+
+  private static final int SLICE_BYTES = 4 << 20;
+  private static final int ROW_COST_BYTES = 64;
+
+  /** The results of one slice. */
+  public record Slice(List<Tuple> results, boolean more) {}
+
+  private final CompiledPlan plan;
+  private final Frame frame;
+  private final VisibleRows rows;
+  private final MemoryAccount memory = new MemoryAccount();
+  private final Sink sink;
+  private boolean ended;
+
+  /**
+   * Starts a scan. That of a query gives its results. That of an operation that locks gives the
+   * primary keys of the candidates, with no limit, since some may not match once they are locked.
+   */
+  public Scan(CompiledPlan plan, Arguments arguments, TableReader table, OwnRows own) {
+    this.plan = plan;
+    this.frame = plan.frame(arguments);
+    this.rows = new VisibleRows(table, plan, arguments, own);
+    this.sink = sink(plan, arguments, memory);
+    this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
+  }
+
+  public Slice next() {
+    long scanned = 0;
+    while (!ended && scanned < SLICE_BYTES && !sink.full()) {
+      Bytes row = rows.next();
+      if (row == null) {
+        ended = true;
+      } else {
+        scanned += ROW_COST_BYTES + row.length();
+        ended = plan.matches(frame.row(row)) && !sink.add(frame, row);
+      }
+    }
+    List<Tuple> results = sink.take(ended);
+    return new Slice(results, !ended || !sink.isEmpty());
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    memory.close();
+  }
+
+  private static Sink sink(CompiledPlan plan, Arguments arguments, MemoryAccount memory) {
+    if (plan.operation() instanceof Operation.Summarize summary) {
+      return new GroupingSink(plan, summary);
+    }
+    boolean locks = plan.operation().locks();
+    boolean limited = arguments.limit() != Arguments.NO_LIMIT;
+    long wanted = limited && !locks ? arguments.limit() : Long.MAX_VALUE;
+    BiFunction<Frame, Bytes, Tuple> result =
+        locks
+            ? (frame, row) -> new Tuple(List.of(plan.codec().key(row)))
+            : (frame, row) -> plan.output(frame);
+    if (plan.operation() instanceof Operation.Select select && !select.order().isEmpty()) {
+      return new SortingSink(plan, select.order(), result, wanted, memory);
+    }
+    return new StreamingSink(result, wanted, limited && locks ? FEW_CANDIDATES_BYTES : PAGE_BYTES);
+  }
+}

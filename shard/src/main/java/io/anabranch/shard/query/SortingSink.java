@@ -1,0 +1,95 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.schema.Index;
+import io.anabranch.protocol.sql.Tuple;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.BiFunction;
+
+/** Keeps the first results in a given order, and gives them out once the scan has ended. */
+final class SortingSink implements Sink {
+  private static final long MAX_BYTES = 256 << 20;
+
+  private record Ranked(Bytes key, Tuple result) {
+    long weight() {
+      return 80L + key.length() + result.weight();
+    }
+  }
+
+  private final CompiledPlan plan;
+  private final KeyCodec order;
+  private final BiFunction<Frame, Bytes, Tuple> result;
+  private final long wanted;
+  private final MemoryAccount memory;
+  private final PriorityQueue<Ranked> lastFirst =
+      new PriorityQueue<>(Comparator.comparing(Ranked::key).reversed());
+  private final Deque<Tuple> sorted = new ArrayDeque<>();
+
+  SortingSink(
+      CompiledPlan plan,
+      List<Index.Part> order,
+      BiFunction<Frame, Bytes, Tuple> result,
+      long wanted,
+      MemoryAccount memory) {
+    this.plan = plan;
+    this.order = KeyCodec.forIndex(order);
+    this.result = result;
+    this.wanted = wanted;
+    this.memory = memory;
+  }
+
+  @Override
+  public boolean add(Frame frame, Bytes row) {
+    Bytes key = order.encode(plan.keys(frame));
+    if (lastFirst.size() == wanted) {
+      if (key.compareTo(lastFirst.element().key()) >= 0) {
+        return true;
+      }
+      memory.add(-lastFirst.remove().weight());
+    }
+    var ranked = new Ranked(key, result.apply(frame, row));
+    memory.add(ranked.weight());
+    if (memory.used() > MAX_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the sort needs more than " + (MAX_BYTES >> 20) + " MB on one shard",
+          null,
+          "Add a LIMIT, or order by the primary key or an index.");
+    }
+    lastFirst.add(ranked);
+    return true;
+  }
+
+  @Override
+  public boolean full() {
+    return false;
+  }
+
+  @Override
+  public List<Tuple> take(boolean ended) {
+    while (ended && !lastFirst.isEmpty()) {
+      sorted.push(lastFirst.remove().result());
+    }
+    var page = new ArrayList<Tuple>();
+    for (long bytes = 0;
+        bytes < Scan.PAGE_BYTES && !sorted.isEmpty();
+        bytes += page.getLast().weight()) {
+      page.add(sorted.pop());
+    }
+    return page;
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return lastFirst.isEmpty() && sorted.isEmpty();
+  }
+}

@@ -1,0 +1,188 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.Sharding;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What a table demands of a row, compiled. It is for one thread. */
+public final class TableRules {
+  /** A row's value in a unique index. */
+  public record UniqueValue(IndexId index, Bytes value) {
+    /** Returns the range of the index's entries that have this value. */
+    public KeyRange entries() {
+      byte[] bytes = value.array();
+      int length = bytes.length;
+      while (length > 0 && bytes[length - 1] == (byte) 0xff) {
+        length--;
+      }
+      if (length == 0) {
+        return new KeyRange(value, null);
+      }
+      byte[] end = Arrays.copyOf(bytes, length);
+      end[length - 1]++;
+      return new KeyRange(value, Bytes.wrap(end));
+    }
+  }
+
+  private record Computed(int field, Evaluator value) {}
+
+  private record Condition(String name, Evaluator holds) {}
+
+  private record Encoder(Index index, EntryEncoder entries) {}
+
+  private final Table table;
+  private final Layout layout;
+  private final RowCodec codec;
+  private final Frame frame;
+  private final int shardKeyField;
+  private final List<Computed> generated = new ArrayList<>();
+  private final List<Condition> checks = new ArrayList<>();
+  private final List<Encoder> encoders = new ArrayList<>();
+  private final List<Encoder> uniques;
+  private final List<Encoder> fallible;
+
+  public TableRules(Table table) {
+    this.table = table;
+    this.layout = table.layout();
+    this.codec = new RowCodec(layout);
+    this.frame = new Frame(layout);
+    this.shardKeyField = field(table.shardKey());
+    for (int field = 0; field < table.columns().size(); field++) {
+      Expr expression = table.columns().get(field).generated();
+      if (expression != null) {
+        generated.add(new Computed(field, Evaluator.compile(expression, layout)));
+      }
+    }
+    // PostgreSQL tries checks in the order of their names.
+    table.checks().stream()
+        .sorted(Comparator.comparing(Check::name))
+        .forEach(check ->
+            checks.add(new Condition(check.name(), Evaluator.compile(check.condition(), layout))));
+    table
+        .indexes()
+        .forEach(index ->
+            encoders.add(
+                new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()))));
+    this.uniques = encoders.stream().filter(encoder -> encoder.index().unique()).toList();
+    this.fallible = encoders.stream().filter(encoder -> hasExpressions(encoder.index())).toList();
+  }
+
+  public Table table() {
+    return table;
+  }
+
+  public Layout layout() {
+    return layout;
+  }
+
+  public RowCodec codec() {
+    return codec;
+  }
+
+  public int field(ColumnId column) {
+    return table.columns().stream().map(Column::id).toList().indexOf(column);
+  }
+
+  /** Returns the row with its generated columns computed, or throws the rule that it breaks. */
+  public Bytes complete(Bytes row) {
+    Bytes completed = row;
+    if (!generated.isEmpty()) {
+      var values = new ArrayList<>(codec.decode(row));
+      frame.row(row);
+      generated.forEach(column -> values.set(column.field(), column.value().evaluate(frame)));
+      completed = codec.encode(values);
+    }
+    validate(completed);
+    return completed;
+  }
+
+  /** Throws if the row breaks a rule other than uniqueness. */
+  public void validate(Bytes row) {
+    List<Column> columns = table.columns();
+    for (int field = 0; field < columns.size(); field++) {
+      if (columns.get(field).notNull() && codec.get(row, field) == null) {
+        throw Violations.notNull(this, columns.get(field), row);
+      }
+    }
+    for (Condition check : checks) {
+      if (Boolean.FALSE.equals(check.holds().evaluate(frame.row(row)))) {
+        throw Violations.check(this, check.name(), row);
+      }
+    }
+    for (Encoder encoder : fallible) {
+      encoder.entries().encode(Bytes.EMPTY, row);
+    }
+  }
+
+  /** Returns the row's values in the unique indexes. A value with a NULL is like no other. */
+  public List<UniqueValue> uniqueValues(@Nullable Bytes row) {
+    if (row == null || uniques.isEmpty()) {
+      return List.of();
+    }
+    var values = new ArrayList<UniqueValue>(uniques.size());
+    for (Encoder encoder : uniques) {
+      EntryEncoder.Entry entry = entryIfAny(encoder, Bytes.EMPTY, row);
+      if (entry != null && !entry.hasNull()) {
+        values.add(new UniqueValue(encoder.index().id(), entry.bytes()));
+      }
+    }
+    return values;
+  }
+
+  /** Returns the row's entry in an index, or null if the index leaves it out. */
+  public @Nullable Bytes entry(IndexId index, Bytes key, Bytes row) {
+    EntryEncoder.Entry entry = entryIfAny(encoder(index), key, row);
+    return entry == null ? null : entry.bytes();
+  }
+
+  public int shardOf(Bytes row, int shardCount) {
+    return Sharding.shardOf(
+        table.columns().get(shardKeyField).type(),
+        Objects.requireNonNull(codec.get(row, shardKeyField)),
+        shardCount);
+  }
+
+  Index index(IndexId id) {
+    return encoder(id).index();
+  }
+
+  private Encoder encoder(IndexId id) {
+    return encoders.stream()
+        .filter(encoder -> encoder.index().id().equals(id))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** A branch may show a misfit whose index expression fails. It has no entry, but can be fixed. */
+  private static EntryEncoder.@Nullable Entry entryIfAny(Encoder encoder, Bytes key, Bytes row) {
+    try {
+      return encoder.entries().encode(key, row);
+    } catch (SqlException e) {
+      return null;
+    }
+  }
+
+  private static boolean hasExpressions(Index index) {
+    return index.predicate() != null
+        || index.parts().stream().anyMatch(part -> !(part.value() instanceof Expr.ColumnRef));
+  }
+}

@@ -1,0 +1,94 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The errors of broken constraints, in PostgreSQL's words. */
+public final class Violations {
+  private static final int VALUE_CHARACTERS = 64;
+
+  private Violations() {}
+
+  /** Returns the error for a row whose value in a unique index, or primary key, is taken. */
+  public static SqlException unique(TableRules rules, IndexId index, Bytes row) {
+    Table table = rules.table();
+    boolean primary = table.primaryKey().id().equals(index);
+    List<Expr> parts =
+        primary
+            ? table.primaryKey().columns().stream()
+                .<Expr>map(id -> new Expr.ColumnRef(column(rules, id).type(), id))
+                .toList()
+            : rules.index(index).parts().stream().map(Index.Part::value).toList();
+    String names =
+        parts.stream()
+            .map(part ->
+                part instanceof Expr.ColumnRef reference
+                    ? column(rules, reference.column()).name()
+                    : "expression")
+            .collect(Collectors.joining(", "));
+    String values =
+        parts.stream()
+            .map(part -> text(part.type(), Evaluator.compile(part, rules.layout()).evaluate(row)))
+            .collect(Collectors.joining(", "));
+    String name = primary ? table.primaryKey().name() : rules.index(index).name();
+    return new SqlException(
+        SqlState.UNIQUE_VIOLATION,
+        "duplicate key value violates unique constraint \"" + name + "\"",
+        "Key (" + names + ")=(" + values + ") already exists.",
+        null);
+  }
+
+  static SqlException notNull(TableRules rules, Column column, Bytes row) {
+    return new SqlException(
+        SqlState.NOT_NULL_VIOLATION,
+        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
+            .formatted(column.name(), rules.table().name()),
+        failingRow(rules, row),
+        null);
+  }
+
+  static SqlException check(TableRules rules, String check, Bytes row) {
+    return new SqlException(
+        SqlState.CHECK_VIOLATION,
+        "new row for relation \"%s\" violates check constraint \"%s\""
+            .formatted(rules.table().name(), check),
+        failingRow(rules, row),
+        null);
+  }
+
+  private static String failingRow(TableRules rules, Bytes row) {
+    List<Column> columns = rules.table().columns();
+    return IntStream.range(0, columns.size())
+        .mapToObj(field -> clip(text(columns.get(field).type(), rules.codec().get(row, field))))
+        .collect(Collectors.joining(", ", "Failing row contains (", ")."));
+  }
+
+  private static Column column(TableRules rules, ColumnId id) {
+    return rules.table().columns().get(rules.field(id));
+  }
+
+  private static String text(Type type, @Nullable Object value) {
+    return value == null ? "null" : TextFormat.format(type, value, ZoneOffset.UTC);
+  }
+
+  private static String clip(String text) {
+    return text.codePointCount(0, text.length()) <= VALUE_CHARACTERS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, VALUE_CHARACTERS)) + "...";
+  }
+}

@@ -1,0 +1,105 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation.Source;
+import io.anabranch.shard.role.TableReader;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/** The committed rows at some keys or in some ranges, with a transaction's own writes merged in. */
+final class VisibleRows implements AutoCloseable {
+  private final TableReader table;
+  private final Source source;
+  private final RowCodec codec;
+  private final OwnRows own;
+  private final Iterator<Bytes> keys;
+  private final Iterator<KeyRange> ranges;
+  private @Nullable RowCursor committed;
+  private boolean committedAhead;
+  private Iterator<Map.Entry<Bytes, Bytes>> ownInRange = Collections.emptyIterator();
+  private Map.@Nullable Entry<Bytes, Bytes> ownAhead;
+
+  VisibleRows(TableReader table, CompiledPlan plan, Arguments arguments, OwnRows own) {
+    this.table = table;
+    this.source = plan.source();
+    this.codec = plan.codec();
+    this.own = own;
+    this.keys = (source.reverse() ? arguments.keys().reversed() : arguments.keys()).iterator();
+    this.ranges =
+        (source.reverse() ? arguments.ranges().reversed() : arguments.ranges()).iterator();
+  }
+
+  /** Returns the next row, or null after the last. */
+  @Nullable Bytes next() {
+    while (keys.hasNext()) {
+      Bytes key = keys.next();
+      Bytes row = own.written().contains(key) ? own.rows().get(key) : table.get(key);
+      if (row != null) {
+        return row;
+      }
+    }
+    while (true) {
+      Bytes row = committed == null ? null : nextInRange(committed);
+      if (row != null || !ranges.hasNext()) {
+        return row;
+      }
+      open(ranges.next());
+    }
+  }
+
+  @Override
+  public void close() {
+    if (committed != null) {
+      committed.close();
+      committed = null;
+    }
+  }
+
+  private void open(KeyRange range) {
+    close();
+    IndexId index = source.index();
+    RowCursor cursor =
+        index == null
+            ? table.scan(range, source.reverse())
+            : table.scanIndex(index, range, source.reverse());
+    committed = cursor;
+    committedAhead = advance(cursor);
+    NavigableMap<Bytes, Bytes> rows = OwnRows.within(own.rows(), range);
+    ownInRange = (source.reverse() ? rows.descendingMap() : rows).entrySet().iterator();
+    ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
+  }
+
+  private @Nullable Bytes nextInRange(RowCursor cursor) {
+    Map.Entry<Bytes, Bytes> mine = ownAhead;
+    if (mine != null
+        && (!committedAhead || (mine.getKey().compareTo(cursor.key()) < 0) != source.reverse())) {
+      ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
+      return mine.getValue();
+    }
+    if (!committedAhead) {
+      return null;
+    }
+    Bytes row = cursor.value();
+    committedAhead = advance(cursor);
+    return row;
+  }
+
+  private boolean advance(RowCursor cursor) {
+    while (cursor.next()) {
+      if (own.written().isEmpty()
+          || !own.written()
+              .contains(source.index() == null ? cursor.key() : codec.key(cursor.value()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

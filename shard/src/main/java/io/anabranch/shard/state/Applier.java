@@ -1,0 +1,158 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.state.ShardState.CounterKey;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Applies commands to the state and the role. Every replica must get the same result from each. */
+public final class Applier {
+  /** The result of a lease that would pass the end of its counter. */
+  public static final long EXHAUSTED = Long.MIN_VALUE;
+
+  /** The result of a commit to a database that is gone. */
+  public static final long DROPPED = Long.MIN_VALUE;
+
+  private final ShardState state;
+  private final ShardRole role;
+  private final TreeDigests digests;
+  private final SwitchApplier switches;
+
+  public Applier(ShardState state, ShardRole role, TreeDigests digests) {
+    this.state = state;
+    this.role = role;
+    this.digests = digests;
+    this.switches = new SwitchApplier(state, role);
+  }
+
+  /** Returns the trees that this replica must have before it can apply the command. */
+  public Set<TreeId> requires(Command command) {
+    return switch (command) {
+      case Command.ForRole forRole -> role.requires(forRole.command());
+      case Command.Swap swap -> switches.requires(swap);
+      default -> Set.of();
+    };
+  }
+
+  /** Returns the position of a commit, the first number of a lease, or else the log index. */
+  public long apply(Store store, Batch batch, long index, Command command) {
+    switch (command) {
+      case Command.Commit commit -> {
+        return commit(batch, index, commit);
+      }
+      case Command.Lease lease -> {
+        return lease(batch, lease.lease());
+      }
+      case Command.Prepare prepare ->
+          state.prepared().put(batch, prepare.transaction(), prepare.prepared());
+      case Command.Conclude conclude -> conclude(batch, index, conclude);
+      case Command.Forget forget -> forget(batch, forget);
+      case Command.Mark mark -> mark(batch, mark);
+      case Command.Post post -> post(batch, post.notice());
+      case Command.Purge purge -> purge(batch, purge.database());
+      case Command.Digest digest -> digests.note(index, digest.trees(), store);
+      case Command.ForRole forRole -> role.apply(batch, forRole.command());
+      case Command.Switching switching -> switches.apply(batch, switching);
+    }
+    return index;
+  }
+
+  private long commit(Batch batch, long index, Command.Commit commit) {
+    if (role.database(commit.database()) == null && !commit.changes().isEmpty()) {
+      return DROPPED;
+    }
+    long position = write(batch, commit.database(), commit.changes(), commit.epochMillis());
+    record(
+        batch,
+        commit.transaction(),
+        new Receipt(
+            commit.transaction().sequence(),
+            position,
+            commit.reply(),
+            commit.others(),
+            index,
+            commit.epochMillis()));
+    if (!commit.others().isEmpty()) {
+      state.decisions().put(batch, commit.transaction(), new ShardState.Decision(commit.others()));
+    }
+    return position;
+  }
+
+  private void conclude(Batch batch, long index, Command.Conclude conclude) {
+    TransactionId id = conclude.transaction();
+    Prepared prepared = state.prepared().get(id);
+    if (prepared == null) {
+      return;
+    }
+    state.prepared().remove(batch, id);
+    if (conclude.commit() && role.database(prepared.database()) != null) {
+      long position = write(batch, prepared.database(), prepared.changes(), conclude.epochMillis());
+      record(
+          batch,
+          id,
+          new Receipt(id.sequence(), position, null, List.of(), index, conclude.epochMillis()));
+    }
+  }
+
+  private long write(Batch batch, DatabaseId database, List<RowChange> changes, long epochMillis) {
+    return changes.isEmpty()
+        ? StatementRequests.NO_POSITION
+        : role.commit(batch, database, changes, epochMillis);
+  }
+
+  private void record(Batch batch, TransactionId id, Receipt receipt) {
+    Receipt earlier = state.receipts().get(id.slot());
+    if (earlier == null || earlier.sequence() < receipt.sequence()) {
+      state.receipts().put(batch, id.slot(), receipt);
+    }
+  }
+
+  private void forget(Batch batch, Command.Forget forget) {
+    forget.decisions().forEach(id -> state.decisions().remove(batch, id));
+    if (forget.outcomesBeforeEpochMillis() > 0) {
+      state.forgetReceipts(batch, forget.outcomesBeforeEpochMillis());
+    }
+  }
+
+  private void mark(Batch batch, Command.Mark mark) {
+    if (mark.cutId() > state.marker().cutId()) {
+      long position = role.mark(batch, mark.cutId(), mark.epochMillis());
+      state.setMarker(batch, new ShardState.Marker(mark.cutId(), position, mark.valid()));
+    }
+  }
+
+  private long lease(Batch batch, ShardRequests.Lease lease) {
+    var key = new CounterKey(lease.database(), lease.counterId());
+    long first = Math.max(lease.floor(), Objects.requireNonNullElse(state.counters().get(key), 0L));
+    if (lease.count() <= 0 || first > Long.MAX_VALUE - lease.count()) {
+      return EXHAUSTED;
+    }
+    state.counters().put(batch, key, first + lease.count());
+    return first;
+  }
+
+  private void post(Batch batch, ShardRequests.Notice notice) {
+    if (notice.version() > state.notice().version()) {
+      state.setNotice(batch, notice);
+    }
+  }
+
+  private void purge(Batch batch, DatabaseId database) {
+    if (role.database(database) == null) {
+      state.switches().remove(batch, database);
+      state.counters().all().keySet().stream()
+          .filter(key -> key.database().equals(database))
+          .toList()
+          .forEach(key -> state.counters().remove(batch, key));
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
+/**
+ * A transaction that awaits another shard's decision.
+ *
+ * @param changes always in the database's present schema: a swap translates them
+ * @param locks the row and advisory locks that the changes do not imply
+ */
+public record Prepared(
+    DatabaseId database, int decider, List<RowChange> changes, List<LockKey> locks) {
+  /** Returns this transaction in the new schema. An armed shard prepares only what fits it. */
+  Prepared translate(SchemaChange change) {
+    var translation = new Translation(change);
+    var translated = new ArrayList<RowChange>();
+    var byNewKey = new HashMap<LockKey, Integer>();
+    for (RowChange old : changes) {
+      for (RowChange part : translation.apply(old)) {
+        Integer place =
+            byNewKey.putIfAbsent(
+                LockKey.row(database, part.table(), part.key()), translated.size());
+        if (place == null) {
+          translated.add(part);
+        } else {
+          translated.set(place, merge(translated.get(place), part));
+        }
+      }
+    }
+    return new Prepared(database, decider, translated, locks);
+  }
+
+  /** Under a new primary key, one row may leave the key that another takes. */
+  private static RowChange merge(RowChange first, RowChange second) {
+    return new RowChange(
+        first.table(),
+        first.key(),
+        first.before() == null ? second.before() : first.before(),
+        first.after() == null ? second.after() : first.after());
+  }
+}

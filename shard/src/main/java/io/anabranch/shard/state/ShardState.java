@@ -1,0 +1,116 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests.Notice;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.protocol.sql.TransactionId.Slot;
+import io.anabranch.store.Batch;
+import io.anabranch.store.StoreReader;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state that the shard server keeps beside its role's. Only the log changes it. */
+public final class ShardState {
+  /** The latest cut's marker. */
+  public record Marker(long cutId, long position, boolean valid) {}
+
+  /** The shards that must still be told that a transaction committed. */
+  public record Decision(List<Integer> others) {}
+
+  /** Names one counter. */
+  public record CounterKey(DatabaseId database, long counterId) {}
+
+  /** The key of a table that holds one value. */
+  private enum Only {
+    VALUE
+  }
+
+  private final MetaTable<Slot, Receipt> receipts = new MetaTable<>('o', Slot.class, Receipt.class);
+  private final MetaTable<TransactionId, Prepared> prepared =
+      new MetaTable<>('p', TransactionId.class, Prepared.class);
+  private final MetaTable<TransactionId, Decision> decisions =
+      new MetaTable<>('d', TransactionId.class, Decision.class);
+  private final MetaTable<DatabaseId, SwitchRecord> switches =
+      new MetaTable<>('s', DatabaseId.class, SwitchRecord.class);
+  private final MetaTable<CounterKey, Long> counters =
+      new MetaTable<>('c', CounterKey.class, Long.class);
+  private final MetaTable<Only, Marker> marker = new MetaTable<>('m', Only.class, Marker.class);
+  private final MetaTable<Only, Notice> notice = new MetaTable<>('n', Only.class, Notice.class);
+  private final MetaTable<Only, Long> forgotten = new MetaTable<>('f', Only.class, Long.class);
+
+  public void load(StoreReader store) {
+    List.of(receipts, prepared, decisions, switches, counters, marker, notice, forgotten)
+        .forEach(table -> table.load(store));
+  }
+
+  public MetaTable<Slot, Receipt> receipts() {
+    return receipts;
+  }
+
+  public MetaTable<TransactionId, Prepared> prepared() {
+    return prepared;
+  }
+
+  public MetaTable<TransactionId, Decision> decisions() {
+    return decisions;
+  }
+
+  public MetaTable<DatabaseId, SwitchRecord> switches() {
+    return switches;
+  }
+
+  public MetaTable<CounterKey, Long> counters() {
+    return counters;
+  }
+
+  /** Returns the receipt of exactly this transaction. */
+  public @Nullable Receipt receiptOf(TransactionId id) {
+    Receipt receipt = receipts.get(id.slot());
+    return receipt != null && receipt.sequence() == id.sequence() ? receipt : null;
+  }
+
+  /** Returns whether a transaction first sent after this log index may have lost its receipt. */
+  public boolean mayHaveForgotten(TransactionId id, long sentAfterIndex) {
+    Receipt receipt = receipts.get(id.slot());
+    return receipt == null
+        ? sentAfterIndex < forgottenThrough()
+        : receipt.sequence() > id.sequence();
+  }
+
+  public SwitchRecord switchOf(DatabaseId database) {
+    return Objects.requireNonNullElse(switches.get(database), SwitchRecord.NONE);
+  }
+
+  public Marker marker() {
+    Marker latest = marker.get(Only.VALUE);
+    return latest == null ? new Marker(0, 0, false) : latest;
+  }
+
+  public Notice notice() {
+    return Objects.requireNonNullElse(notice.get(Only.VALUE), Notice.NONE);
+  }
+
+  void setMarker(Batch batch, Marker latest) {
+    marker.put(batch, Only.VALUE, latest);
+  }
+
+  void setNotice(Batch batch, Notice latest) {
+    notice.put(batch, Only.VALUE, latest);
+  }
+
+  void forgetReceipts(Batch batch, long beforeEpochMillis) {
+    long through = forgottenThrough();
+    for (var entry : List.copyOf(receipts.all().entrySet())) {
+      if (entry.getValue().epochMillis() < beforeEpochMillis) {
+        through = Math.max(through, entry.getValue().logIndex());
+        receipts.remove(batch, entry.getKey());
+      }
+    }
+    forgotten.put(batch, Only.VALUE, through);
+  }
+
+  private long forgottenThrough() {
+    return Objects.requireNonNullElse(forgotten.get(Only.VALUE), 0L);
+  }
+}

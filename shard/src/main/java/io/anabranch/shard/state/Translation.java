@@ -1,0 +1,122 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.TableChange.Altered;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.TableId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Carries changes of rows through a schema change. It is for one thread. */
+public final class Translation {
+  private final Map<TableId, Altered> altered = new HashMap<>();
+  private final Set<TableId> dropped = new HashSet<>();
+  private final Map<TableId, Translator> translators = new HashMap<>();
+
+  public Translation(SchemaChange change) {
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case Altered alteration -> altered.put(alteration.before().id(), alteration);
+        case TableChange.Dropped drop -> dropped.add(drop.before().id());
+        case TableChange.Created _ -> {}
+      }
+    }
+  }
+
+  /** Returns how the table is altered, or null if it is dropped or untouched. */
+  public @Nullable Altered alteration(TableId table) {
+    return altered.get(table);
+  }
+
+  /** Returns whether the table's rows are still found under the same table id and keys. */
+  public boolean keepsKeys(TableId table) {
+    Altered alteration = altered.get(table);
+    return alteration == null
+        ? !dropped.contains(table)
+        : alteration.after().id().equals(table) && Translator.keepsKey(alteration.rows());
+  }
+
+  /** Translates a row of an altered table, or throws the reason that it does not convert. */
+  public Translator.Translated translate(Altered alteration, Bytes row) {
+    return translators
+        .computeIfAbsent(alteration.before().id(), table -> new Translator(alteration.rows()))
+        .translate(row);
+  }
+
+  /**
+   * Returns what a change becomes: nothing if its table is dropped, and a delete and an insert if
+   * the row's new key changes. Throws if the written row does not convert.
+   */
+  public List<RowChange> apply(RowChange change) {
+    Altered alteration = altered.get(change.table());
+    if (alteration == null) {
+      return dropped.contains(change.table()) ? List.of() : List.of(change);
+    }
+    TableId table = alteration.after().id();
+    Translator.Translated before =
+        change.before() == null ? null : translateIfFits(alteration, change.before());
+    Translator.Translated after =
+        change.after() == null ? null : translate(alteration, change.after());
+    if (before != null && after != null && before.key().equals(after.key())) {
+      return List.of(new RowChange(table, after.key(), before.row(), after.row()));
+    }
+    var parts = new ArrayList<RowChange>(2);
+    if (before != null) {
+      parts.add(new RowChange(table, before.key(), before.row(), null));
+    }
+    if (after != null) {
+      parts.add(new RowChange(table, after.key(), null, after.row()));
+    }
+    return parts;
+  }
+
+  /** A row that does not convert is in no shadow, so there is nothing of it to remove. */
+  private Translator.@Nullable Translated translateIfFits(Altered alteration, Bytes row) {
+    try {
+      return translate(alteration, row);
+    } catch (SqlException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns whether a surviving column gets a value other than its own, converted. What was read
+   * from such a table before the swap must not be written to it afterwards.
+   */
+  static boolean rewritesValues(Altered alteration) {
+    Set<ColumnId> existing =
+        alteration.before().columns().stream().map(Column::id).collect(Collectors.toSet());
+    List<Column> columns = alteration.after().columns();
+    for (int i = 0; i < columns.size(); i++) {
+      Column column = columns.get(i);
+      if (column.generated() == null
+          && existing.contains(column.id())
+          && !isConverted(alteration.rows().values().get(i), column.id())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isConverted(Expr value, ColumnId column) {
+    return switch (value) {
+      case Expr.ColumnRef reference -> reference.column().equals(column);
+      case Expr.Cast cast -> isConverted(cast.operand(), column);
+      case Expr.Pinned pinned -> isConverted(pinned.operand(), column);
+      default -> false;
+    };
+  }
+}

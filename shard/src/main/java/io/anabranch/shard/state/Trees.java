@@ -1,0 +1,36 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.store.BuildProgress;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Questions about how far this replica is with some trees. */
+public final class Trees {
+  private Trees() {}
+
+  /** Returns whether each tree is complete here, or staged. */
+  public static boolean ready(Store store, Collection<TreeId> trees) {
+    return trees.stream()
+        .allMatch(tree ->
+            inPhase(store, tree, BuildProgress.Phase.COMPLETE) || store.staged().contains(tree));
+  }
+
+  public static boolean complete(Store store, Collection<TreeId> trees) {
+    return trees.stream().allMatch(tree -> inPhase(store, tree, BuildProgress.Phase.COMPLETE));
+  }
+
+  /** Returns why the build of one of the trees failed, if one did. */
+  public static Optional<String> failure(Store store, Collection<TreeId> trees) {
+    return trees.stream()
+        .filter(tree -> inPhase(store, tree, BuildProgress.Phase.FAILED))
+        .map(tree -> Objects.requireNonNullElse(store.progress(tree).failure(), "the build failed"))
+        .findFirst();
+  }
+
+  private static boolean inPhase(Store store, TreeId tree, BuildProgress.Phase phase) {
+    return store.forest().trees().containsKey(tree) && store.progress(tree).phase() == phase;
+  }
+}
