@@ -5,12 +5,14 @@ import org.jspecify.annotations.Nullable;
 
 /** All branches, in order of creation. */
 public record BranchList(List<Entry> branches) {
-  /** One branch. Times are in ISO 8601. */
+  /** One branch, with the lag of its slowest shard. Times are in ISO 8601. */
   public record Entry(
       String name,
       BranchState state,
       String owner,
       String createdAt,
       @Nullable String expiresAt,
-      MergeStatus.@Nullable State merge) {}
+      MergeStatus.@Nullable State merge,
+      long lagMs,
+      long misfitRows) {}
 }

@@ -54,15 +54,20 @@ final class BranchReports {
     return new BranchList(
         state.branches().values().stream()
             .filter(branch -> branch.phase() != Branch.Phase.DROPPING)
-            .map(branch ->
-                new BranchList.Entry(
-                    branch.name(),
-                    stateOf(state, branch, reportsOn(branch, shards)),
-                    branch.created().user(),
-                    branch.created().time().toString(),
-                    expiry(branch),
-                    state.latestMerge(branch.id()).map(Merge::state).orElse(null)))
+            .map(branch -> entry(state, branch, reportsOn(branch, shards)))
             .toList());
+  }
+
+  private BranchList.Entry entry(CatalogState state, Branch branch, List<BranchReport> reports) {
+    return new BranchList.Entry(
+        branch.name(),
+        stateOf(state, branch, reports),
+        branch.created().user(),
+        branch.created().time().toString(),
+        expiry(branch),
+        state.latestMerge(branch.id()).map(Merge::state).orElse(null),
+        reports.stream().mapToLong(BranchReport::lagMillis).max().orElse(0),
+        reports.stream().mapToLong(BranchReport::misfitRows).sum());
   }
 
   BranchStatus status(String name) {

@@ -1,0 +1,100 @@
+// Signs in, picks the page from the address, and keeps it fresh.
+
+import { get, session } from "./api.js";
+import { h, render } from "./dom.js";
+import { sampleLatency } from "./latency.js";
+import { auditPage, branchPage, branchesPage, clusterPage, mergesPage } from "./pages.js";
+import { card, code, note, quiet } from "./widgets.js";
+
+const REFRESH_MS = 1000;
+const SECTIONS = {
+  branches: { title: "Branches", page: (context, name) => (name ? branchPage(context, name) : branchesPage()) },
+  merges: { title: "Merges", page: mergesPage },
+  cluster: { title: "Cluster", page: clusterPage },
+  audit: { title: "Audit", page: auditPage, role: "administrator" },
+};
+const show = (id, children) => render(document.getElementById(id), children);
+
+let user = null;
+let commandError = null;
+let latestRefresh = 0;
+let timer;
+
+const may = (role) => !role || [role, "administrator"].some((held) => user?.roles.includes(held));
+
+async function act(command) {
+  commandError = await command().then(() => null, (problem) => problem.message);
+  await refresh();
+}
+
+function signOut() {
+  session.close();
+  user = null;
+  refresh();
+}
+
+function showSignIn() {
+  const input = h("input", { type: "password", "aria-label": "Token", placeholder: "Token", required: "", pattern: "\\s*[!-~]+\\s*" });
+  const onsubmit = (event) => {
+    event.preventDefault();
+    session.open(input.value.trim());
+    commandError = null;
+    refresh();
+  };
+  const form = h("form", { class: "stack", onsubmit }, input, h("button", { class: "primary" }, "Sign in"));
+  const hint = quiet(["Paste your token, or open the address that ", code("anabranch console"), " prints."]);
+  show("nav", []);
+  show("account", []);
+  show("alert", commandError && note("bad", commandError));
+  document.getElementById("page").replaceChildren(h("div", { class: "sign-in" }, card("Sign in", hint, form)));
+}
+
+function showFrame(current) {
+  const link = ([id, { title }]) => h("a", { href: `#/${id}`, "aria-current": id === current ? "page" : undefined }, title);
+  show("nav", Object.entries(SECTIONS).filter(([, { role }]) => may(role)).map(link));
+  show("account", [h("span", { class: "quiet" }, user?.name), h("button", { onclick: signOut }, "Sign out")]);
+}
+
+/** Never rejects: a page that cannot be loaded leaves the last one standing, under a warning. */
+async function load(section, name) {
+  try {
+    // The cluster's health is shown even while no leader can say who the user is.
+    const identified = get("me").then((me) => (user = me));
+    if (section === "cluster") identified.catch(() => {});
+    else await identified;
+    sampleLatency().catch(() => {});
+    return { content: await SECTIONS[section].page({ may, act }, decodeURIComponent(name)) };
+  } catch (problem) {
+    return { problem };
+  }
+}
+
+async function refresh() {
+  clearTimeout(timer);
+  const thisRefresh = ++latestRefresh;
+  if (location.hash.startsWith("#token=")) {
+    session.open(location.hash.slice("#token=".length));
+    history.replaceState(null, "", "#/");
+  }
+  if (!session.isOpen()) return showSignIn();
+
+  const [, requested, name = ""] = location.hash.split("/");
+  const section = Object.hasOwn(SECTIONS, requested) ? requested : "branches";
+  const { content, problem } = await load(section, name);
+  if (thisRefresh !== latestRefresh) return;
+  if (problem?.kind === "unauthenticated") {
+    commandError = "That token is not valid.";
+    return signOut();
+  }
+  showFrame(section);
+  show("alert", [commandError, problem?.message].filter(Boolean).map((text) => note("bad", text)));
+  if (!problem || ["not_found", "forbidden"].includes(problem.kind)) show("page", content);
+  timer = setTimeout(refresh, REFRESH_MS);
+}
+
+addEventListener("hashchange", () => {
+  commandError = null;
+  show("page", []);
+  refresh();
+});
+refresh();

@@ -1,0 +1,100 @@
+// Each page fetches what it shows and returns its nodes. It is run again every second.
+
+import { get, unless } from "./api.js";
+import { diffCard } from "./diff.js";
+import { h } from "./dom.js";
+import { latencyPanel } from "./latency.js";
+import { mergeCard } from "./merge.js";
+import { badge, branchLink, card, code, count, counted, figures, millis, misfitTable, note, quiet, scrolling, table, time } from "./widgets.js";
+
+const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
+
+export async function branchesPage() {
+  const { branches } = await get("branches");
+  const columns = [
+    ["Branch", (branch) => branchLink(branch.name)],
+    ["State", (branch) => badge(branch.state)],
+    ["Merge", (branch) => branch.merge && badge(branch.merge)],
+    ["Owner", (branch) => branch.owner],
+    ["Created", (branch) => time(branch.created_at)],
+    ["Expires", (branch) => time(branch.expires_at)],
+    ["Lag", (branch) => millis(branch.lag_ms), "number"],
+    counted("Misfits", "misfit_rows"),
+  ];
+  const empty = quiet(["There are none yet. Make one with ", code("anabranch branch create NAME")]);
+  return card("Branches", branches.length > 0 ? table(columns, branches) : empty);
+}
+
+function feedCard(status) {
+  if (!status) return card("Feed", note("bad", "The branch cluster does not answer."));
+  const columns = [
+    ["Shard", (shard) => shard.shard],
+    counted("Start", "start_position"),
+    counted("Applied position P", "applied_position"),
+    counted("Production", "production_position"),
+    ["Lag", (shard) => millis(shard.lag_ms), "number"],
+    counted("Misfits", "misfit_rows"),
+    counted("Own rows", "own_rows"),
+  ];
+  const totals = { Lag: worstLag(status), Misfits: count(status.misfit_rows), "Own rows": count(status.own_rows) };
+  return card("Feed", figures(totals), scrolling(table(columns, status.shards)));
+}
+
+export async function branchPage(context, name) {
+  const [status, diff, merge] = await Promise.all([
+    unless(["unavailable"], get("branches", name)),
+    unless(["refused"], get("branches", name, "diff")),
+    unless(["not_found"], get("branches", name, "merge")),
+  ]);
+  const misfits = status?.misfit_rows > 0 && (await get("branches", name, "misfits"));
+  const about = status && [badge(status.state), h("span", { class: "quiet" }, `owned by ${status.owner}`)];
+  return [
+    h("div", { class: "row" }, h("h1", {}, name), about),
+    diff && [mergeCard(name, merge, diff, context), diffCard(diff)],
+    feedCard(status),
+    misfits && card(`Misfits (${count(misfits.total)})`, misfitTable(misfits.misfits)),
+  ];
+}
+
+export async function mergesPage() {
+  const { merges } = await get("merges");
+  const columns = [
+    ["Branch", (merge) => branchLink(merge.branch)],
+    ["State", (merge) => badge(merge.state)],
+    ["Changes", (merge) => merge.changes.map((change) => h("div", {}, code(change.sql)))],
+    ["Requested by", (merge) => merge.requested_by],
+    ["Approved by", (merge) => merge.approved_by],
+    ["Applied by", (merge) => merge.applied_by],
+    ["Ended", (merge) => time(merge.ended_at)],
+  ];
+  return card("Merges", merges.length > 0 ? table(columns, merges) : quiet("There have been none."));
+}
+
+export async function clusterPage() {
+  const { nodes } = await get("status");
+  const replica = ({ shard, leader }) => h("span", { class: leader ? "badge busy" : "badge" }, leader ? `${shard} leads` : shard);
+  const columns = [
+    ["Node", (node) => node.id],
+    ["Role", (node) => node.role],
+    ["Health", (node) => h("div", { class: "row" }, badge(node.up ? "up" : "down"), node.problem)],
+    ["Replicas", (node) => h("div", { class: "row" }, node.shards.map(replica))],
+  ];
+  const titles = { production: "Production", branch: "Branch cluster", control: "Catalog" };
+  const clusters = Object.entries(titles).map(([cluster, title]) =>
+    card(title, table(columns, nodes.filter((node) => node.cluster === cluster))),
+  );
+  const health = figures({ "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}` });
+  return [card("Cluster", h("div", { class: "columns" }, health, latencyPanel())), clusters];
+}
+
+export async function auditPage() {
+  const { entries } = await get("audit");
+  const columns = [
+    ["Time", (entry) => time(entry.time)],
+    ["User", (entry) => entry.user],
+    ["Action", (entry) => entry.action],
+    ["Subject", (entry) => entry.subject],
+    ["Detail", (entry) => code(entry.detail)],
+  ];
+  return card("Audit log", table(columns, entries.slice(0, 500)));
+}

@@ -1,0 +1,64 @@
+// The pieces and formats that several pages share.
+
+import { h } from "./dom.js";
+
+const TONES = {
+  good: ["live", "merged", "approved", "up"],
+  busy: ["seeding", "queued", "building", "verifying", "swapping", "ready"],
+  warn: ["paused", "needs_rebase", "requested"],
+  bad: ["blocked", "refused", "down"],
+};
+
+export function badge(state) {
+  const tone = Object.keys(TONES).find((name) => TONES[name].includes(state)) ?? "";
+  return h("span", { class: `badge ${tone}` }, state.replace("_", " "));
+}
+
+export function card(title, ...children) {
+  return h("section", { class: "card" }, h("h2", {}, title), children);
+}
+
+export const note = (tone, text) => h("p", { class: `note ${tone}` }, text);
+export const quiet = (text) => h("p", { class: "quiet" }, text);
+export const code = (text) => h("code", {}, text);
+
+export function figures(values) {
+  const figure = ([name, value]) => h("div", {}, h("dt", {}, name), h("dd", {}, value));
+  return h("dl", { class: "figures" }, Object.entries(values).map(figure));
+}
+
+/** Each column is a title, a function from a row to its cell, and optionally a class. */
+export function table(columns, rows) {
+  const heads = columns.map(([title, , kind]) => h("th", { class: kind }, title));
+  const cells = (row) => columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row)));
+  const body = rows.map((row) => h("tr", {}, cells(row)));
+  return h("table", {}, h("thead", {}, h("tr", {}, heads)), h("tbody", {}, body));
+}
+
+export const scrolling = (content) => h("div", { class: "scroll" }, content);
+export const counted = (title, field) => [title, (row) => count(row[field]), "number"];
+
+export function misfitTable(misfits) {
+  const key = (row) => Object.entries(row.key).map(([column, value]) => `${column} = ${value}`);
+  const columns = [
+    ["Table", (row) => row.table],
+    ["Shard", (row) => row.shard],
+    ["Key", (row) => code(key(row).join(", "))],
+    ["Reason", (row) => row.reason],
+  ];
+  return scrolling(table(columns, misfits));
+}
+
+export function branchLink(name) {
+  return h("a", { href: `#/branches/${encodeURIComponent(name)}` }, name);
+}
+
+export const count = (value) => value.toLocaleString("en-US");
+export const time = (iso) => (iso ? new Date(iso).toLocaleString() : "");
+export const millis = (ms) => (ms >= 1000 ? `${count(Math.round(ms / 100) / 10)} s` : `${+ms.toFixed(1)} ms`);
+
+export function bytes(size) {
+  const units = ["B", "kB", "MB", "GB", "TB"];
+  const power = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(size, 1)) / 3));
+  return `${+(size / 1000 ** power).toFixed(1)} ${units[power]}`;
+}
