@@ -1,10 +1,21 @@
 package io.anabranch.model.change;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,10 +25,17 @@ import java.util.Set;
  * @param values for each field of {@code to}, an expression over the fields of {@code from}
  */
 public record RowMapping(Layout from, Layout to, List<Expr> values) {
+  /** Substitution can double an expression with each edit, so its size and depth are bounded. */
+  private static final int MAX_NODES = 10_000;
+
+  private static final int MAX_DEPTH = 200;
+
   /**
-   * The way back from a mapping's new rows to its old ones.
+   * The way back from a mapping's new rows to its old ones. It may fail on a row written later,
+   * such as one with a value that only the wider type holds.
    *
-   * @param lost the old columns whose values are gone, and which read as a constant
+   * @param lost the old columns whose values are gone, and which read as their constant default or
+   *     NULL
    */
   public record Inverse(RowMapping rows, Set<ColumnId> lost) {}
 
@@ -26,28 +44,113 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
         layout, layout, layout.fields().stream().<Expr>map(Layout.Field::reference).toList());
   }
 
+  /** Returns the mapping that gives each field of {@code to} the value under its id. */
+  public static RowMapping of(Layout from, Layout to, Map<ColumnId, Expr> values) {
+    return new RowMapping(
+        from,
+        to,
+        to.fields().stream()
+            .map(field ->
+                Conversions.simplify(bounded(Objects.requireNonNull(values.get(field.id())))))
+            .toList());
+  }
+
+  /** Returns the value, unless it has grown too large to keep. */
+  public static Expr bounded(Expr value) {
+    int nodes = 0;
+    List<Expr> level = List.of(value);
+    for (int depth = 1; !level.isEmpty(); depth++) {
+      nodes += level.size();
+      if (nodes > MAX_NODES || depth > MAX_DEPTH) {
+        throw new SqlException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "the conversions of one column add up to too large an expression",
+            null,
+            "Merge the edits so far, then go on.");
+      }
+      level =
+          level.stream().flatMap(node -> Exprs.children(node).stream()).limit(MAX_NODES).toList();
+    }
+    return value;
+  }
+
+  public Map<ColumnId, Expr> valuesById() {
+    Map<ColumnId, Expr> byId = new LinkedHashMap<>();
+    for (int i = 0; i < values.size(); i++) {
+      byId.put(to.fields().get(i).id(), values.get(i));
+    }
+    return byId;
+  }
+
+  /** Returns whether nothing about a row changes, not even a field's type. */
   public boolean isIdentity() {
     return equals(identity(from));
   }
 
+  /** Returns this mapping followed by one that starts from its result. */
   public RowMapping then(RowMapping next) {
-    return pending();
+    Map<ColumnId, Expr> mine = valuesById();
+    Map<ColumnId, Expr> both = next.valuesById();
+    both.replaceAll((_, value) -> Exprs.substitute(value, mine));
+    return of(from, next.to, both);
   }
 
+  /** Returns whether every row keeps its key's bytes. */
   public boolean keepsKey() {
-    return pending();
+    return Translator.keepsKey(this);
   }
 
+  /**
+   * Returns whether each value is an old column, widened at most, or the same in every row. Such a
+   * mapping is cheap and fails on no row.
+   */
   public boolean isProjection() {
-    return pending();
+    return values.stream()
+        .allMatch(
+            value -> Conversions.widenedColumn(value).isPresent() || Conversions.isConstant(value));
   }
 
+  /**
+   * Returns the way back, or nothing if values were rewritten beyond undoing or part of the old key
+   * is gone.
+   *
+   * @param before the table whose layout is {@code from}
+   */
   public Optional<Inverse> inverse(Table before) {
-    return pending();
+    Map<ColumnId, Expr> forward = valuesById();
+    Map<ColumnId, Expr> back = new HashMap<>();
+    Set<ColumnId> lost = new LinkedHashSet<>();
+    for (Column column : before.columns()) {
+      Expr value = forward.get(column.id());
+      Optional<Expr> undone =
+          value == null ? Optional.empty() : Conversions.undo(value, column.id());
+      if (undone.isPresent()) {
+        back.put(column.id(), undone.get());
+      } else if (column.generated() == null) {
+        if (value != null) {
+          return Optional.empty();
+        }
+        lost.add(column.id());
+        back.put(column.id(), standIn(column));
+      }
+    }
+    for (Column column : before.columns()) {
+      if (column.generated() != null && !back.containsKey(column.id())) {
+        back.put(column.id(), Exprs.substitute(column.generated(), back));
+        if (!Collections.disjoint(Exprs.columns(column.generated()), lost)) {
+          lost.add(column.id());
+        }
+      }
+    }
+    return Collections.disjoint(from.key(), lost)
+        ? Optional.of(new Inverse(of(to, from, back), lost))
+        : Optional.empty();
   }
 
-  @SuppressWarnings("TypeParameterUnusedInFormals")
-  private static <T> T pending() {
-    throw new UnsupportedOperationException();
+  private static Expr standIn(Column column) {
+    Expr value = column.defaultValue();
+    return value != null && Exprs.volatility(value) == Volatility.IMMUTABLE
+        ? value
+        : Exprs.constant(column.type(), null);
   }
 }

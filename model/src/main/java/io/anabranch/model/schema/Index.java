@@ -1,7 +1,10 @@
 package io.anabranch.model.schema;
 
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +21,28 @@ public record Index(
     boolean constraint) {
   /** One column or expression of the index key. */
   public record Part(Expr value, boolean descending, boolean nullsFirst) {}
+
+  public Index withName(String newName) {
+    return new Index(id, newName, parts, predicate, unique, constraint);
+  }
+
+  /** Returns the index with each of its expressions replaced. */
+  public Index map(UnaryOperator<Expr> change) {
+    List<Part> changed =
+        parts.stream()
+            .map(part -> new Part(change.apply(part.value()), part.descending(), part.nullsFirst()))
+            .toList();
+    return new Index(
+        id, name, changed, predicate == null ? null : change.apply(predicate), unique, constraint);
+  }
+
+  /** Returns the parts' values, then the predicate. */
+  public List<Expr> expressions() {
+    return Stream.concat(parts.stream().map(Part::value), Stream.ofNullable(predicate)).toList();
+  }
+
+  /** Returns the columns that the index reads. */
+  public List<ColumnId> columns() {
+    return expressions().stream().flatMap(expr -> Exprs.columns(expr).stream()).distinct().toList();
+  }
 }

@@ -1,14 +1,26 @@
 package io.anabranch.sql.bind;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Binder {
+  private static final Set<String> SEQUENCE_FUNCTIONS =
+      Set.of("nextval", "currval", "setval", "lastval");
+  private static final Set<String> CASTS_AS_FUNCTIONS =
+      Set.of("bool", "date", "float4", "float8", "int2", "int4", "int8", "text");
+
   private final Scope scope;
   private final Parameters parameters;
 
@@ -24,26 +36,139 @@ public final class Binder {
 
   /** Binds a term whose place gives it no type. A bare string or parameter becomes text. */
   public Expr bind(Term term) {
-    throw SqlException.unsupported(scope + "" + term);
+    return parameters.learn(Typing.resolved(bindOpen(term)));
   }
 
-  /** Binds the argument of a clause that needs one type, such as WHERE or LIMIT. */
+  /** Binds the argument of a clause that needs one type, such as LIMIT. */
   public Expr bindAs(Term term, Type type, String clause) {
-    return bind(term);
+    Expr value = bindOpen(term);
+    if (!Typing.canAssign(value.type(), type)) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s"
+              .formatted(clause, type, value.type().unlimited()));
+    }
+    return parameters.learn(Typing.assign(value, type, clause));
   }
 
   /** Binds a condition of the named clause. */
   public Expr condition(Term term, String clause) {
-    return bindAs(term, Type.of(Type.Kind.BOOLEAN), clause);
+    return bindAs(term, Type.BOOLEAN, clause);
   }
 
   /** Binds a value to be stored in a column, and converts it to the column's type. */
   public Expr assign(Term term, Column column) {
-    return bind(term);
+    return parameters.learn(assign(bindOpen(term), column));
   }
 
   /** Converts a value to a column's type, as storing it does. */
   public static Expr assign(Expr value, Column column) {
-    return value;
+    return Typing.assign(value, column.type(), column.name());
+  }
+
+  public static Type type(TypeName name) {
+    if (name.array()) {
+      throw SqlException.unsupported("an array type");
+    }
+    return Type.named(name.name(), name.modifiers());
+  }
+
+  /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
+  public Expr bindOpen(Term term) {
+    Expr intercepted = scope.intercept(term, this);
+    if (intercepted != null) {
+      return intercepted;
+    }
+    return switch (term) {
+      case Term.Null _ -> Exprs.NULL;
+      case Term.Truth truth -> truth.value() ? Exprs.TRUE : Exprs.FALSE;
+      case Term.Numeral numeral -> Exprs.number(numeral.digits());
+      case Term.Text text -> Exprs.literal(text.value());
+      case Term.Parameter parameter -> parameters.reference(parameter.index());
+      case Term.Name name -> scope.column(name);
+      case Term.Operator operator when Expansions.isRow(operator.operands().getFirst()) ->
+          bindOpen(Expansions.rowComparison(operator));
+      case Term.Operator operator ->
+          apply(operator.operands(), operands -> Typing.operator(operator.symbol(), operands));
+      case Term.Form form -> form(form);
+      case Term.Quantified quantified -> bindOpen(Expansions.quantified(quantified));
+      case Term.Call call -> call(call);
+      case Term.Cast cast -> {
+        Type type = type(cast.type());
+        yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
+      }
+      case Term.Collate collate -> {
+        Term.Collate.requireByteOrder(collate.collation());
+        yield bindOpen(collate.value());
+      }
+      case Term.Default _ ->
+          throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+      case Term.Star _ -> throw SqlException.unsupported("a whole row as a value");
+      case Term.Subquery _ -> throw SqlException.unsupported("a subquery");
+      case Term.Window _ -> throw SqlException.unsupported("a window function");
+      case Term.Subscript _ -> throw SqlException.unsupported("a subscript");
+      case Term.Field _ -> throw SqlException.unsupported("a field of a composite value");
+    };
+  }
+
+  private Expr form(Term.Form form) {
+    List<Term> terms = form.operands();
+    return switch (form.kind()) {
+      case AND -> new Expr.And(terms.stream().map(term -> condition(term, "AND")).toList());
+      case OR -> new Expr.Or(terms.stream().map(term -> condition(term, "OR")).toList());
+      case NOT -> new Expr.Not(condition(terms.getFirst(), "NOT"));
+      case IS_NULL -> new Expr.IsNull(bindOpen(terms.getFirst()));
+      case IS_TRUE -> is(condition(terms.getFirst(), "IS TRUE"), Exprs.TRUE);
+      case IS_FALSE -> is(condition(terms.getFirst(), "IS FALSE"), Exprs.FALSE);
+      case IS_DISTINCT_FROM ->
+          apply(
+              terms,
+              pair -> Typing.compare(Expr.Comparison.DISTINCT, pair.getFirst(), pair.getLast()));
+      case IN ->
+          Expansions.isRow(terms.getFirst())
+              ? bindOpen(Expansions.rowMembership(terms))
+              : apply(terms, Retyping::in);
+      case CASE -> apply(terms, Retyping::caseOf);
+      case ROW -> throw SqlException.unsupported("a row value");
+      case ARRAY -> throw SqlException.unsupported("an array");
+    };
+  }
+
+  private static Expr is(Expr condition, Expr truth) {
+    return new Expr.Not(new Expr.Compare(Expr.Comparison.DISTINCT, condition, truth));
+  }
+
+  private Expr call(Term.Call call) {
+    String name = call.name();
+    if (Aggregate.isAggregate(name)) {
+      throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
+    }
+    if (SEQUENCE_FUNCTIONS.contains(name)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          name + " is not supported",
+          null,
+          "Use a serial or identity column.");
+    }
+    Expr result =
+        apply(
+            call.arguments(),
+            arguments ->
+                CASTS_AS_FUNCTIONS.contains(name) && arguments.size() == 1
+                    ? Typing.cast(arguments.getFirst(), Type.named(name, List.of()))
+                    : Typing.function(name.equals("position") ? "strpos" : name, arguments));
+    if (!call.equals(Term.Call.of(name, call.arguments()))) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, name + " is not an aggregate function");
+    }
+    return result;
+  }
+
+  /** Binds operands and combines them, which is where a parameter may get its type. */
+  private Expr apply(List<Term> terms, Function<List<Expr>, Expr> combine) {
+    List<Expr> operands = terms.stream().map(this::bindOpen).toList();
+    Expr result = combine.apply(operands);
+    return operands.stream().anyMatch(Expr.Parameter.class::isInstance)
+        ? parameters.learn(result)
+        : result;
   }
 }

@@ -3,6 +3,7 @@ package io.anabranch.sql.bind;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,16 +40,31 @@ public final class Parameters {
     return known;
   }
 
-  @Nullable Type typeOf(int index) {
+  /** Returns a parameter, of the UNKNOWN type if it has none yet. */
+  Expr reference(int index) {
     if (index >= types.size()) {
       throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
     }
-    return types.get(index);
+    return new Expr.Parameter(Objects.requireNonNullElse(types.get(index), Type.UNKNOWN), index);
   }
 
-  Expr infer(int index, Type wanted) {
-    Type type = Objects.requireNonNullElse(typeOf(index), Type.of(wanted.kind()));
-    types.set(index, type);
-    return new Expr.Parameter(type, index);
+  /** Notes the types that an expression gave to its parameters, and returns it. */
+  public Expr learn(Expr expr) {
+    if (!types.isEmpty()) {
+      note(expr);
+    }
+    return expr;
+  }
+
+  private void note(Expr expr) {
+    if (expr instanceof Expr.Parameter(Type type, int index) && !type.equals(Type.UNKNOWN)) {
+      Type known = types.set(index, type);
+      if (known != null && !known.equals(type)) {
+        throw new SqlException(
+            SqlState.AMBIGUOUS_PARAMETER,
+            "inconsistent types deduced for parameter $" + (index + 1));
+      }
+    }
+    Exprs.children(expr).forEach(this::note);
   }
 }

@@ -3,8 +3,10 @@ package io.anabranch.sql.bind;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.syntax.Term;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the names in an expression stand for. */
@@ -29,13 +31,22 @@ public interface Scope {
 
   /** Returns the scope of one table's columns, which may be qualified by the alias. */
   static Scope of(Table table, String alias) {
+    return of(table.columns(), alias);
+  }
+
+  /** Returns the scope of some columns, which may be qualified by the alias. */
+  static Scope of(List<Column> columns, String alias) {
     return name -> {
       if (name.qualifier() != null && !name.qualifier().equals(alias)) {
         throw new SqlException(
             SqlState.UNDEFINED_TABLE,
             "missing FROM-clause entry for table \"" + name.qualifier() + "\"");
       }
-      return table.findColumn(name.name()).orElseThrow(() -> undefined(name)).reference();
+      return columns.stream()
+          .filter(column -> column.name().equals(name.name()))
+          .findFirst()
+          .orElseThrow(() -> undefined(name))
+          .reference();
     };
   }
 

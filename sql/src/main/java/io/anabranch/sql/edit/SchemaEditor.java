@@ -1,27 +1,41 @@
 package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.RelationName;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SchemaEditor {
-  private SchemaEditor() {}
+  private final SchemaDraft schema;
+
+  private SchemaEditor(Schema base, EditContext context) {
+    this.schema = new SchemaDraft(base, context);
+  }
 
   /** The net change of some statements, and the notices that they raised. */
   public record Result(SchemaChange change, List<String> notices) {}
 
   /** Applies a script that holds only DDL. */
   public static Result apply(Schema schema, String sql, EditContext context) {
-    return apply(schema, List.of(), context);
+    return apply(schema, Parser.parse(sql).stream().map(SchemaEditor::ddl).toList(), context);
   }
 
-  /** Applies the statements in order, all or none. */
+  /**
+   * Applies the statements in order, all or none. A table needs its primary key only at the end.
+   */
   public static Result apply(Schema schema, List<Ddl> statements, EditContext context) {
-    throw SqlException.unsupported("DDL");
+    SchemaEditor editor = new SchemaEditor(schema, context);
+    statements.forEach(editor::run);
+    return new Result(editor.schema.change(), editor.schema.takeNotices());
   }
 
   /**
@@ -29,6 +43,67 @@ public final class SchemaEditor {
    * returns the last one's notices.
    */
   public static List<String> checkSoFar(Schema schema, List<Ddl> statements) {
-    throw SqlException.unsupported("DDL");
+    // Real ids are positive, so these stand-ins meet none of them.
+    SchemaEditor editor =
+        new SchemaEditor(
+            schema, new EditContext(new AtomicLong()::decrementAndGet, Instant.EPOCH, 0));
+    List<String> notices = List.of();
+    for (Ddl statement : statements) {
+      editor.run(statement);
+      notices = editor.schema.takeNotices();
+    }
+    return notices;
+  }
+
+  private static Ddl ddl(Parsed parsed) {
+    if (parsed.statement() instanceof Ddl ddl) {
+      return ddl;
+    }
+    throw SqlException.unsupported("a statement other than DDL in a schema change");
+  }
+
+  private void run(Ddl statement) {
+    switch (statement) {
+      case Ddl.CreateTable create -> createTable(create);
+      case Ddl.DropTable drop ->
+          drop.names().forEach(name -> schema.table(name, drop.ifExists()).ifPresent(schema::drop));
+      case Ddl.AlterTable alter ->
+          schema
+              .table(alter.name(), alter.ifExists())
+              .ifPresent(table -> new TableAlteration(schema, table).run(alter.actions()));
+      case Ddl.CreateIndex create ->
+          new ConstraintEdits(schema, schema.table(create.table(), false).orElseThrow())
+              .createIndex(create);
+      case Ddl.DropIndex drop ->
+          drop.names()
+              .forEach(name ->
+                  indexEdits(name, drop.ifExists(), SqlState.UNDEFINED_OBJECT)
+                      .ifPresent(edits -> edits.dropIndex(name.name())));
+      case Ddl.RenameIndex rename ->
+          indexEdits(rename.name(), rename.ifExists(), SqlState.UNDEFINED_TABLE)
+              .ifPresent(edits -> edits.renameIndex(rename.name().name(), rename.newName()));
+    }
+  }
+
+  private Optional<ConstraintEdits> indexEdits(
+      RelationName name, boolean ifExists, SqlState whenMissing) {
+    return schema
+        .tableOfIndex(name, ifExists, whenMissing)
+        .map(table -> new ConstraintEdits(schema, table));
+  }
+
+  private void createTable(Ddl.CreateTable create) {
+    SchemaDraft.requirePublic(create.name());
+    if (!schema.claim(create.name().name(), create.ifNotExists())) {
+      return;
+    }
+    TableDraft table = schema.create(create.name().name());
+    ColumnEdits columns = new ColumnEdits(schema, table);
+    create.columns().forEach(columns::declare);
+    create.columns().forEach(column -> columns.define(column, null));
+    if (create.shardKey() != null) {
+      table.shardKey = table.column(create.shardKey()).id();
+    }
+    new ConstraintEdits(schema, table).addAll(create.constraints());
   }
 }

@@ -1,33 +1,207 @@
 package io.anabranch.sql.print;
 
-import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Retyping;
+import io.anabranch.sql.parse.Names;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Writes schema objects as SQL that both PostgreSQL and Anabranch read. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class SqlPrinter {
   private SqlPrinter() {}
 
-  /** Returns a script that creates every table and index. */
+  /**
+   * Returns a script that creates every table and index. PostgreSQL knows no shard key, so an
+   * unusual one is in a comment.
+   */
   public static String schema(Schema schema) {
-    throw SqlException.unsupported("printing");
+    return schema.tables().stream()
+        .map(table -> {
+          String note =
+              shardKeyClause(table)
+                  .map(clause ->
+                      "-- On Anabranch, create this table " + clause.replaceAll("\\R", " ") + "\n")
+                  .orElse("");
+          return note
+              + statements(table, "").stream()
+                  .map(statement -> statement + ";\n")
+                  .collect(Collectors.joining());
+        })
+        .collect(Collectors.joining("\n"));
   }
 
-  /** Returns an expression over the table's columns. */
-  public static String expression(Expr expr, Table table) {
-    throw SqlException.unsupported("printing");
+  /** Returns the statements that create a table and its indexes on Anabranch. */
+  public static List<String> createTable(Table table) {
+    return statements(table, shardKeyClause(table).map(clause -> " " + clause).orElse(""));
+  }
+
+  private static List<String> statements(Table table, String options) {
+    String name = identifier(table.name());
+    Stream<String> elements =
+        Stream.of(
+                table.columns().stream().map(column -> column(table, column)),
+                Stream.of(primaryKey(table)),
+                table.indexes().stream()
+                    .filter(Index::constraint)
+                    .map(index -> index(table, index)),
+                table.checks().stream().map(check -> check(table, check)))
+            .flatMap(part -> part);
+    List<String> statements = new ArrayList<>();
+    statements.add(
+        "CREATE TABLE "
+            + name
+            + elements.collect(Collectors.joining(",\n  ", " (\n  ", "\n)"))
+            + options);
+    table.columns().stream()
+        .filter(column -> column.identity() != null && !column.notNull())
+        .forEach(column ->
+            statements.add(
+                "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
+                    .formatted(name, identifier(column.name()))));
+    table.indexes().stream()
+        .filter(index -> !index.constraint())
+        .forEach(index -> statements.add(index(table, index)));
+    return statements;
+  }
+
+  private static Optional<String> shardKeyClause(Table table) {
+    boolean usual = table.primaryKey().columns().getFirst().equals(table.shardKey());
+    return usual
+        ? Optional.empty()
+        : Optional.of("WITH (shard_key = " + literal(table.column(table.shardKey()).name()) + ")");
+  }
+
+  /** Returns a column's definition, as in CREATE TABLE. */
+  public static String column(Table table, Column column) {
+    String name = identifier(column.name());
+    Column.Identity identity = column.identity();
+    if (identity != null) {
+      return name + " " + counter(column.type(), identity);
+    }
+    return name
+        + " "
+        + column.type().sqlName()
+        + (column.notNull() ? " NOT NULL" : "")
+        + (column.defaultValue() == null
+            ? ""
+            : " DEFAULT " + defaultValue(column.defaultValue(), table))
+        + (column.generated() == null
+            ? ""
+            : " GENERATED ALWAYS AS (" + assigned(column.generated(), table) + ") STORED");
+  }
+
+  /** A bare DEFAULT ends at a keyword, so a condition needs parentheses. */
+  private static String defaultValue(Expr value, Table table) {
+    return ExpressionPrinter.isClosed(Retyping.writtenAssigned(value))
+        ? assigned(value, table)
+        : "(" + assigned(value, table) + ")";
+  }
+
+  private static String counter(Type type, Column.Identity identity) {
+    if (identity.kind() == Column.Identity.Kind.SERIAL) {
+      return switch (type.kind()) {
+        case SMALLINT -> "smallserial";
+        case INTEGER -> "serial";
+        default -> "bigserial";
+      };
+    }
+    String options =
+        identity.start() == 1 && identity.increment() == 1
+            ? ""
+            : " (START WITH " + identity.start() + " INCREMENT BY " + identity.increment() + ")";
+    return type.sqlName()
+        + " GENERATED "
+        + identity.kind().name().replace('_', ' ')
+        + " AS IDENTITY"
+        + options;
+  }
+
+  public static String primaryKey(Table table) {
+    return constraint(
+        table.primaryKey().name(),
+        "PRIMARY KEY "
+            + table.keyColumns().stream()
+                .map(column -> identifier(column.name()))
+                .collect(Collectors.joining(", ", "(", ")")));
+  }
+
+  public static String check(Table table, Check check) {
+    return constraint(check.name(), "CHECK (" + expression(check.condition(), table) + ")");
+  }
+
+  /** Returns a unique constraint's clause, or the CREATE INDEX of any other index. */
+  public static String index(Table table, Index index) {
+    return index.constraint()
+        ? constraint(index.name(), "UNIQUE " + parts(table, index))
+        : createIndex(table, index, identifier(table.name()));
   }
 
   /** Returns CREATE INDEX, as pg_indexes shows it. */
   public static String createIndex(Table table, Index index) {
-    throw SqlException.unsupported("printing");
+    return createIndex(table, index, "public." + identifier(table.name()) + " USING btree");
+  }
+
+  private static String createIndex(Table table, Index index, String target) {
+    String predicate =
+        index.predicate() == null
+            ? ""
+            : " WHERE " + new ExpressionPrinter(table).operand(index.predicate());
+    return "CREATE %sINDEX %s ON %s %s%s"
+        .formatted(
+            index.unique() ? "UNIQUE " : "",
+            identifier(index.name()),
+            target,
+            parts(table, index),
+            predicate);
+  }
+
+  private static String parts(Table table, Index index) {
+    return index.parts().stream()
+        .map(part -> {
+          boolean bare =
+              part.value() instanceof Expr.ColumnRef
+                  || (part.value() instanceof Expr.Call call && !Retyping.isOperator(call));
+          String value = expression(part.value(), table);
+          String nulls =
+              part.nullsFirst() == part.descending()
+                  ? ""
+                  : part.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+          return (bare ? value : "(" + value + ")") + (part.descending() ? " DESC" : "") + nulls;
+        })
+        .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private static String constraint(String name, String definition) {
+    return "CONSTRAINT " + identifier(name) + " " + definition;
+  }
+
+  /** Returns an expression over the table's columns. */
+  public static String expression(Expr expr, Table table) {
+    return new ExpressionPrinter(table).print(expr);
+  }
+
+  /**
+   * Returns a default, a generation expression or a USING, without the cast to its column's type.
+   */
+  public static String assigned(Expr value, Table table) {
+    return new ExpressionPrinter(table).assigned(value);
   }
 
   /** Returns a name, quoted if it needs to be. */
   public static String identifier(String name) {
-    throw SqlException.unsupported("printing");
+    return Names.quote(name);
+  }
+
+  static String literal(String text) {
+    return "'" + text.replace("'", "''") + "'";
   }
 }

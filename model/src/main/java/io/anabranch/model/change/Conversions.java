@@ -1,0 +1,138 @@
+package io.anabranch.model.change;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Type.Kind;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Tells apart what a change can do to a column's values: widen them, convert them in a way that can
+ * be undone, or rewrite them.
+ */
+public final class Conversions {
+  private Conversions() {}
+
+  /**
+   * Returns whether every value of one type is a value of the other, and means the same in any
+   * expression. An integer made numeric divides differently, so that is no widening.
+   */
+  public static boolean widens(Type from, Type to) {
+    boolean moreDigits =
+        from.kind() == Kind.NUMERIC
+            && to.kind() == Kind.NUMERIC
+            && from.length() >= 0
+            && to.scale() >= from.scale()
+            && to.length() - to.scale() >= from.length() - from.scale();
+    return moreDigits || Casts.keepsBytes(from, to);
+  }
+
+  /** Returns whether the value is that of the column, widened at most. */
+  public static boolean isWidening(Expr value, ColumnId column) {
+    return widenedColumn(value).filter(column::equals).isPresent();
+  }
+
+  static Optional<ColumnId> widenedColumn(Expr value) {
+    return switch (value) {
+      case Expr.ColumnRef reference -> Optional.of(reference.column());
+      case Expr.Cast cast when widens(cast.operand().type(), cast.type()) ->
+          widenedColumn(cast.operand());
+      default -> Optional.empty();
+    };
+  }
+
+  /** Returns whether a pinned value is the same in every row, and can be computed. */
+  static boolean isConstant(Expr value) {
+    if (!Exprs.columns(value).isEmpty()) {
+      return false;
+    }
+    try {
+      Evaluator.constant(value, List.of(), Environment.DEFAULT);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Given a column's new value over its old one, returns the old value over the new one, if it can
+   * be told.
+   */
+  public static Optional<Expr> undo(Expr value, ColumnId column) {
+    return undo(value, column, new Expr.ColumnRef(value.type(), column));
+  }
+
+  private static Optional<Expr> undo(Expr value, ColumnId column, Expr result) {
+    return switch (value) {
+      case Expr.ColumnRef reference when reference.column().equals(column) -> Optional.of(result);
+      case Expr.Cast cast when isReversible(cast) -> {
+        Type old = cast.operand().type();
+        yield undo(
+            cast.operand(),
+            column,
+            new Expr.Cast(old, result, !Typing.canAssign(cast.type(), old)));
+      }
+      case Expr.Pinned pinned ->
+          undo(pinned.operand(), column, result)
+              .map(back -> new Expr.Pinned(pinned.environment(), back));
+      default -> Optional.empty();
+    };
+  }
+
+  /** Returns whether a cast, where it succeeds, keeps all that the value said. */
+  private static boolean isReversible(Expr.Cast cast) {
+    Type from = cast.operand().type();
+    Type to = cast.type();
+    if (widens(from, to)) {
+      return true;
+    }
+    if (to.isText()) {
+      boolean mayCut = cast.explicit() && to.length() >= 0;
+      return !mayCut && (to.kind() != Kind.CHAR || from.kind() == Kind.CHAR);
+    }
+    return switch (from.kind()) {
+      case SMALLINT, INTEGER ->
+          to.isInteger() || to.kind() == Kind.NUMERIC || to.kind() == Kind.DOUBLE;
+      case BIGINT -> to.isInteger() || to.kind() == Kind.NUMERIC;
+      case NUMERIC -> to.kind() == Kind.NUMERIC && from.length() >= 0 && to.scale() >= from.scale();
+      case REAL -> to.kind() == Kind.DOUBLE;
+      case DATE -> to.isTimestamp();
+      case TIMESTAMP, TIMESTAMPTZ ->
+          to.isTimestamp()
+              && (to.length() < 0 || (from.length() >= 0 && from.length() <= to.length()));
+      default -> false;
+    };
+  }
+
+  /**
+   * Takes out the stops on the way of a widening, so that integer to bigint to integer is no
+   * change.
+   */
+  public static Expr simplify(Expr value) {
+    return Exprs.rewrite(
+        value,
+        node -> {
+          if (!(node instanceof Expr.Cast outer)) {
+            return node;
+          }
+          Expr source =
+              outer.operand() instanceof Expr.Cast inner
+                      && Casts.keepsBytes(inner.operand().type(), inner.type())
+                  ? inner.operand()
+                  : outer.operand();
+          if (source.type().equals(outer.type())) {
+            return source;
+          }
+          return Casts.keepsBytes(source.type(), outer.type())
+              ? new Expr.Cast(outer.type(), source, outer.explicit())
+              : node;
+        });
+  }
+}

@@ -1,0 +1,150 @@
+package io.anabranch.sql.bind;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.Term.Form.Kind;
+import io.anabranch.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Writes comparisons of rows, and with arrays, out as comparisons of single values. */
+final class Expansions {
+  private static final int MAX_ROW_FIELDS = 32;
+  private static final int MAX_REPEATED_NODES = 200_000;
+  private static final Pattern ELEMENT =
+      Pattern.compile(
+          "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<bare>[^\",{}\\\\]++))(?<end>,|\\z)",
+          Pattern.DOTALL);
+
+  private Expansions() {}
+
+  static boolean isRow(Term term) {
+    return term instanceof Term.Form form && form.kind() == Kind.ROW;
+  }
+
+  static Term rowMembership(List<Term> terms) {
+    return each("=", terms.getFirst(), terms.subList(1, terms.size()), Kind.OR);
+  }
+
+  static Term rowComparison(Term.Operator operator) {
+    List<Term> left = operator.operands().getFirst().children();
+    List<Term> right = operator.operands().getLast().children();
+    if (operator.operands().size() != 2
+        || !isRow(operator.operands().getLast())
+        || left.size() > MAX_ROW_FIELDS
+        || Stream.concat(left.stream(), right.stream())
+            .anyMatch(field -> field.contains(Expansions::isRow))) {
+      throw SqlException.unsupported("this use of a row value");
+    }
+    if (left.size() != right.size()) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "unequal number of entries in row expressions");
+    }
+    String symbol = operator.symbol();
+    return switch (symbol) {
+      case "=", "<>" ->
+          new Term.Form(
+              symbol.equals("=") ? Kind.AND : Kind.OR,
+              IntStream.range(0, left.size())
+                  .mapToObj(i -> compare(symbol, left.get(i), right.get(i)))
+                  .toList());
+      case "<", "<=", ">", ">=" -> ordered(symbol, left, right);
+      default -> throw SqlException.unsupported("the operator " + symbol + " on rows");
+    };
+  }
+
+  /** The result starts with a bound on the first field, which an index can use. */
+  private static Term ordered(String symbol, List<Term> left, List<Term> right) {
+    Term result = compare(symbol, left.getLast(), right.getLast());
+    String strict = symbol.substring(0, 1);
+    for (int i = left.size() - 2; i >= 0; i--) {
+      Term decided = compare(strict, left.get(i), right.get(i));
+      Term tied = new Term.Form(Kind.AND, List.of(compare("=", left.get(i), right.get(i)), result));
+      result = new Term.Form(Kind.OR, List.of(decided, tied));
+    }
+    return new Term.Form(
+        Kind.AND, List.of(compare(strict + "=", left.getFirst(), right.getFirst()), result));
+  }
+
+  static Term quantified(Term.Quantified quantified) {
+    List<Term> elements = elements(quantified.array());
+    if (elements.isEmpty()) {
+      return new Term.Truth(quantified.all());
+    }
+    if (quantified.symbol().equals("=") && !quantified.all()) {
+      return new Term.Form(
+          Kind.IN, Stream.concat(Stream.of(quantified.value()), elements.stream()).toList());
+    }
+    return each(
+        quantified.symbol(), quantified.value(), elements, quantified.all() ? Kind.AND : Kind.OR);
+  }
+
+  private static Term each(String symbol, Term value, List<Term> others, Kind joined) {
+    // Repeating a value that itself repeats one would grow without bound.
+    if (value.contains(
+            term ->
+                term instanceof Term.Quantified
+                    || term.children().stream().anyMatch(Expansions::isRow))
+        || size(value) * others.size() > MAX_REPEATED_NODES) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the comparison with a list is too large");
+    }
+    return new Term.Form(
+        joined, others.stream().map(other -> compare(symbol, value, other)).toList());
+  }
+
+  private static long size(Term term) {
+    return 1 + term.children().stream().mapToLong(Expansions::size).sum();
+  }
+
+  private static List<Term> elements(Term array) {
+    return switch (array) {
+      case Term.Form form when form.kind() == Kind.ARRAY -> form.operands();
+      case Term.Text text -> literalElements(text.value().strip());
+      case Term.Cast(Term operand, TypeName type) when type.array() ->
+          elements(operand).stream()
+              .<Term>map(element ->
+                  new Term.Cast(element, new TypeName(type.name(), type.modifiers(), false)))
+              .toList();
+      case Term.Subquery _ -> throw SqlException.unsupported("a subquery");
+      default ->
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "ANY or ALL on an array that is not written out is not supported",
+              null,
+              "Use IN ($1, $2, ...).");
+    };
+  }
+
+  private static List<Term> literalElements(String text) {
+    var malformed =
+        new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal");
+    if (!text.startsWith("{") || !text.endsWith("}")) {
+      throw malformed;
+    }
+    String inside = text.substring(1, text.length() - 1).strip();
+    List<Term> elements = new ArrayList<>();
+    Matcher element = ELEMENT.matcher(inside);
+    for (boolean more = !inside.isEmpty(); more; more = element.group("end").equals(",")) {
+      if (!element.find() || elements.size() >= MAX_REPEATED_NODES) {
+        throw malformed;
+      }
+      String bare = element.group("bare");
+      elements.add(
+          bare == null
+              ? new Term.Text(element.group("quoted").replaceAll("(?s)\\\\(.)", "$1"))
+              : bare.strip().equalsIgnoreCase("null")
+                  ? new Term.Null()
+                  : new Term.Text(bare.strip()));
+    }
+    return elements;
+  }
+
+  private static Term compare(String symbol, Term left, Term right) {
+    return new Term.Operator(symbol, List.of(left, right));
+  }
+}

@@ -1,0 +1,267 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.TableAction;
+import io.anabranch.sql.syntax.Term;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement does to a table's columns, and to their values in the rows that exist. */
+final class ColumnEdits {
+  private static final int MAX_COLUMNS = 1600;
+
+  private final SchemaDraft schema;
+  private final TableDraft table;
+  private final Backfill backfill;
+  private final StoredExpressions expressions;
+  private final Map<ColumnId, Expr> retyped = new HashMap<>();
+
+  ColumnEdits(SchemaDraft schema, TableDraft table) {
+    this.schema = schema;
+    this.table = table;
+    this.backfill = new Backfill(table, schema.context());
+    this.expressions = new StoredExpressions(table, schema.context());
+  }
+
+  /** Returns false if IF NOT EXISTS found the column there. */
+  boolean add(TableAction.AddColumn add) {
+    Ddl.ColumnDefinition definition = add.column();
+    if (!isFree(definition.name(), add.ifNotExists())) {
+      return false;
+    }
+    if (definition.identity() != null && table.origin != null) {
+      throw SqlException.unsupported("adding a serial or identity column to an existing table");
+    }
+    declare(definition);
+    define(definition, add.using());
+    return true;
+  }
+
+  /** Adds a column without its expressions, which may name columns that come later. */
+  void declare(Ddl.ColumnDefinition definition) {
+    isFree(definition.name(), false);
+    if (table.columns.size() >= MAX_COLUMNS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMNS + " columns");
+    }
+    Type type = Binder.type(definition.type());
+    var column =
+        new Column(
+            new ColumnId(schema.newId()),
+            definition.name(),
+            type,
+            definition.notNull(),
+            null,
+            null,
+            definition.identity());
+    requireCountable(column);
+    table.columns.add(column);
+    table.values.put(column.id(), Exprs.constant(type, null));
+  }
+
+  /** Gives a declared column its default or generation expression, and its first values. */
+  void define(Ddl.ColumnDefinition definition, @Nullable Term using) {
+    Column column = table.column(definition.name());
+    if (definition.generated() != null) {
+      refuseUsing(using);
+      Expr generated = expressions.generated(definition.generated(), column);
+      table.replace(column.withGenerated(generated));
+      table.values.put(column.id(), Exprs.substitute(generated, table.values));
+      return;
+    }
+    Expr defaultValue = expressions.defaultValue(definition.defaultValue(), column);
+    table.replace(column.withDefault(defaultValue));
+    if (using != null) {
+      backfill.fill(column, using);
+    } else if (defaultValue != null) {
+      backfill.fill(column, defaultValue);
+    }
+    backfill.reveal(column);
+  }
+
+  void drop(TableAction.DropColumn drop) {
+    table
+        .findColumn(drop.column())
+        .ifPresentOrElse(
+            column -> remove(column, drop.cascade()),
+            () -> schema.skipOrThrow(drop.ifExists(), table.noColumn(drop.column())));
+  }
+
+  private void remove(Column column, boolean cascade) {
+    ColumnId id = column.id();
+    if (id.equals(table.shardKey)) {
+      throw ShardKeys.refused("dropping the shard key", column);
+    }
+    for (Column dependent : table.generatedFrom(id)) {
+      if (!cascade) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop column %s of table %s because other objects depend on it"
+                .formatted(column.name(), table.name),
+            "The generated column " + dependent.name() + " reads it.",
+            "Use DROP ... CASCADE to drop the dependent objects too.");
+      }
+      schema.notice(
+          "drop cascades to column %s of table %s".formatted(dependent.name(), table.name));
+      remove(dependent, false);
+    }
+    if (table.isKey(id)) {
+      table.primaryKey = null;
+    }
+    table.indexes.removeIf(index -> index.columns().contains(id));
+    table.checks.removeIf(check -> Exprs.columns(check.condition()).contains(id));
+    table.columns.remove(column);
+  }
+
+  void rename(TableAction.RenameColumn rename) {
+    Column column = table.column(rename.column());
+    isFree(rename.newName(), false);
+    table.replace(column.withName(rename.newName()));
+  }
+
+  void setType(TableAction.SetType set) {
+    Column old = table.column(set.column());
+    Column column = old.withType(Binder.type(set.type()));
+    if (retyped.put(column.id(), column.reference()) != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of column \"" + column.name() + "\" twice");
+    }
+    if (old.generated() != null) {
+      refuseUsing(set.using());
+    }
+    requireCountable(column);
+    Expr conversion = backfill.convert(old, column, set.using());
+    boolean widens = Conversions.isWidening(conversion, old.id());
+    if (old.id().equals(table.shardKey)) {
+      ShardKeys.requireSameShards(old, column.type(), widens);
+    }
+    // PostgreSQL refuses even a widening here, which would make the order of two edits matter.
+    if (!widens && !table.generatedFrom(old.id()).isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of a column used by a generated column",
+          "Column \"" + old.name() + "\" can only be widened.",
+          null);
+    }
+    table.replace(column.withDefault(Retyping.defaultOf(old, column.type())));
+  }
+
+  /** Types again the expressions that read the columns whose types this statement changed. */
+  void followNewTypes() {
+    table.indexes.replaceAll(index ->
+        index.map(expr ->
+            StoredExpressions.requireImmutable(
+                Retyping.rebind(expr, retyped), "index expression")));
+    table.checks.replaceAll(check -> expressions.retyped(check, retyped));
+    for (Column column : List.copyOf(table.columns)) {
+      if (column.generated() != null
+          && (retyped.containsKey(column.id())
+              || !Collections.disjoint(Exprs.columns(column.generated()), retyped.keySet()))) {
+        Expr generated =
+            StoredExpressions.requireImmutable(
+                Retyping.rebindAssigned(column.generated(), retyped, column),
+                "generation expression");
+        table.replace(column.withGenerated(generated));
+        table.values.put(column.id(), Exprs.substitute(generated, table.values));
+      }
+    }
+  }
+
+  void setNotNull(TableAction.SetNotNull set) {
+    Column column = table.column(set.column());
+    if (!set.notNull() && table.isKey(column.id())) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"" + column.name() + "\" is in a primary key");
+    }
+    if (!set.notNull()) {
+      refuseIdentity(column);
+    }
+    table.replace(column.withNotNull(set.notNull()));
+  }
+
+  /** A serial column's counter is its default, so a new default ends it. */
+  void setDefault(TableAction.SetDefault set) {
+    Column column = table.column(set.column());
+    refuseIdentity(column);
+    if (column.generated() != null) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, table.describe(column.name()) + " is a generated column");
+    }
+    table.replace(
+        column.withIdentity(null).withDefault(expressions.defaultValue(set.value(), column)));
+  }
+
+  void dropExpression(TableAction.DropExpression drop) {
+    Column column = table.column(drop.column());
+    if (column.generated() == null) {
+      lacks(column, "a stored generated column", drop.ifExists());
+    } else {
+      table.replace(column.withGenerated(null));
+    }
+  }
+
+  void dropIdentity(TableAction.DropIdentity drop) {
+    Column column = table.column(drop.column());
+    if (isIdentity(column)) {
+      table.replace(column.withIdentity(null));
+    } else {
+      lacks(column, "an identity column", drop.ifExists());
+    }
+  }
+
+  private void lacks(Column column, String kind, boolean ifExists) {
+    schema.skipOrThrow(
+        ifExists,
+        new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            table.describe(column.name()) + " is not " + kind));
+  }
+
+  private boolean isFree(String name, boolean ifNotExists) {
+    boolean taken = table.findColumn(name).isPresent();
+    if (taken) {
+      schema.skipOrThrow(
+          ifNotExists,
+          new SqlException(SqlState.DUPLICATE_COLUMN, table.describe(name) + " already exists"));
+    }
+    return !taken;
+  }
+
+  private void refuseIdentity(Column column) {
+    if (isIdentity(column)) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, table.describe(column.name()) + " is an identity column");
+    }
+  }
+
+  private static boolean isIdentity(Column column) {
+    return column.identity() != null && column.identity().kind() != Column.Identity.Kind.SERIAL;
+  }
+
+  private static void requireCountable(Column column) {
+    if (column.identity() != null && !column.type().isInteger()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "identity column type must be smallint, integer, or bigint");
+    }
+  }
+
+  private static void refuseUsing(@Nullable Term using) {
+    if (using != null) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_DEFINITION, "cannot specify USING for a generated column");
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.parse.OutputNames;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.TableAction;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Edits to a table's primary key, indexes and checks. */
+final class ConstraintEdits {
+  private static final int MAX_INDEX_PARTS = 32;
+
+  private final SchemaDraft schema;
+  private final TableDraft table;
+  private final StoredExpressions expressions;
+
+  ConstraintEdits(SchemaDraft schema, TableDraft table) {
+    this.schema = schema;
+    this.table = table;
+    this.expressions = new StoredExpressions(table, schema.context());
+  }
+
+  /** Adds the primary key first, since it may decide the shard key. */
+  void addAll(List<Ddl.Constraint> constraints) {
+    for (Ddl.Constraint constraint :
+        constraints.stream()
+            .sorted(Comparator.comparing(each -> !(each instanceof Ddl.PrimaryKey)))
+            .toList()) {
+      switch (constraint) {
+        case Ddl.PrimaryKey key -> addPrimaryKey(key);
+        case Ddl.Unique unique -> addUnique(unique);
+        case Ddl.CheckCondition check -> addCheck(check);
+      }
+    }
+  }
+
+  private void addPrimaryKey(Ddl.PrimaryKey key) {
+    if (table.primaryKey != null) {
+      throw new SqlException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "multiple primary keys for table \"" + table.name + "\" are not allowed");
+    }
+    List<Column> columns = keyColumns(key.columns());
+    Column shardKey = table.shardKey == null ? columns.getFirst() : table.column(table.shardKey);
+    if (shardKey.generated() != null) {
+      throw SqlException.unsupported("a generated column as the shard key");
+    }
+    ShardKeys.requireIncluded(
+        shardKey, columns.stream().map(Column::reference).toList(), "a primary key");
+    table.shardKey = shardKey.id();
+    table.primaryKey =
+        new Table.PrimaryKey(
+            new IndexId(schema.newId()),
+            keyName(key.name(), List.of(), "pkey"),
+            columns.stream().map(Column::id).toList());
+    columns.forEach(column -> table.replace(column.withNotNull(true)));
+    table.indexes.forEach(this::requireLocal);
+  }
+
+  private void addUnique(Ddl.Unique unique) {
+    List<Index.Part> parts =
+        keyColumns(unique.columns()).stream()
+            .map(column -> new Index.Part(column.reference(), false, false))
+            .toList();
+    add(
+        new Index(
+            new IndexId(schema.newId()),
+            keyName(unique.name(), unique.columns(), "key"),
+            parts,
+            null,
+            true,
+            true));
+  }
+
+  private void addCheck(Ddl.CheckCondition check) {
+    Expr condition = expressions.check(check.condition());
+    List<String> read =
+        Exprs.columns(condition).stream().map(id -> table.column(id).name()).toList();
+    String name =
+        check.name() != null
+            ? check.name()
+            : DefaultNames.choose(
+                table.name, read.size() == 1 ? read : List.of(), "check", schema::hasConstraint);
+    requireFree(name);
+    table.checks.add(new Check(schema.newId(), name, condition));
+  }
+
+  void createIndex(Ddl.CreateIndex create) {
+    requireFewParts(create.parts());
+    List<Index.Part> parts =
+        create.parts().stream()
+            .map(part ->
+                new Index.Part(
+                    expressions.indexPart(part.value()), part.descending(), part.nullsFirst()))
+            .toList();
+    Expr predicate =
+        create.predicate() == null ? null : expressions.indexPredicate(create.predicate());
+    List<String> partNames =
+        create.parts().stream().map(part -> OutputNames.find(part.value()).orElse("expr")).toList();
+    String name =
+        create.name() != null
+            ? create.name()
+            : DefaultNames.choose(table.name, partNames, "idx", schema::hasRelation);
+    if (schema.claim(name, create.ifNotExists())) {
+      add(new Index(new IndexId(schema.newId()), name, parts, predicate, create.unique(), false));
+    }
+  }
+
+  private void add(Index index) {
+    requireLocal(index);
+    table.indexes.add(index);
+  }
+
+  private void requireLocal(Index index) {
+    if (index.unique() && table.shardKey != null) {
+      ShardKeys.requireIncluded(
+          table.column(table.shardKey),
+          index.parts().stream().map(Index.Part::value).toList(),
+          "a unique index");
+    }
+  }
+
+  void dropIndex(String name) {
+    if (!table.indexes.removeIf(index -> !index.constraint() && index.name().equals(name))) {
+      throw new SqlException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop index %1$s because constraint %1$s on table %2$s requires it"
+              .formatted(name, table.name),
+          null,
+          "Drop the constraint instead.");
+    }
+  }
+
+  void drop(TableAction.DropConstraint drop) {
+    if (!table.hasConstraint(drop.name())) {
+      schema.skipOrThrow(drop.ifExists(), noConstraint(drop.name()));
+    }
+    if (table.hasKeyNamed(drop.name())) {
+      table.primaryKey = null;
+    }
+    table.indexes.removeIf(index -> index.constraint() && index.name().equals(drop.name()));
+    table.checks.removeIf(check -> check.name().equals(drop.name()));
+  }
+
+  void rename(TableAction.RenameConstraint rename) {
+    if (!table.hasConstraint(rename.name())) {
+      throw noConstraint(rename.name());
+    }
+    if (table.checks.stream().noneMatch(check -> check.name().equals(rename.name()))) {
+      renameIndex(rename.name(), rename.newName());
+      return;
+    }
+    requireFree(rename.newName());
+    table.checks.replaceAll(
+        check -> check.name().equals(rename.name()) ? check.withName(rename.newName()) : check);
+  }
+
+  void renameIndex(String name, String newName) {
+    schema.claim(newName, false);
+    if (table.hasConstraint(name)) {
+      requireFree(newName);
+    }
+    Table.PrimaryKey key = table.primaryKey;
+    if (key != null && key.name().equals(name)) {
+      table.primaryKey = new Table.PrimaryKey(key.id(), newName, key.columns());
+    }
+    table.indexes.replaceAll(index -> index.name().equals(name) ? index.withName(newName) : index);
+  }
+
+  private List<Column> keyColumns(List<String> names) {
+    requireFewParts(names);
+    if (Set.copyOf(names).size() < names.size()) {
+      throw new SqlException(
+          SqlState.DUPLICATE_COLUMN,
+          "a column appears twice in a primary key or unique constraint");
+    }
+    return names.stream().map(table::column).toList();
+  }
+
+  /** Returns the name of a primary key or unique constraint, which is also its index's. */
+  private String keyName(@Nullable String written, List<String> columns, String label) {
+    String name =
+        written != null
+            ? written
+            : DefaultNames.choose(
+                table.name,
+                columns,
+                label,
+                each -> schema.hasRelation(each) || schema.hasConstraint(each));
+    schema.claim(name, false);
+    requireFree(name);
+    return name;
+  }
+
+  private void requireFree(String name) {
+    if (table.hasConstraint(name)) {
+      throw new SqlException(
+          SqlState.DUPLICATE_OBJECT,
+          "constraint \"%s\" for relation \"%s\" already exists".formatted(name, table.name));
+    }
+  }
+
+  private SqlException noConstraint(String name) {
+    return new SqlException(
+        SqlState.UNDEFINED_OBJECT,
+        "constraint \"%s\" of relation \"%s\" does not exist".formatted(name, table.name));
+  }
+
+  private static void requireFewParts(List<?> parts) {
+    if (parts.size() > MAX_INDEX_PARTS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS,
+          "cannot use more than " + MAX_INDEX_PARTS + " columns in an index");
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.sql.syntax.RelationName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A schema while it is edited: its tables, and the one namespace that they share with indexes. */
+final class SchemaDraft {
+  private final EditContext context;
+  private final List<TableDraft> tables = new ArrayList<>();
+  private final List<TableChange> dropped = new ArrayList<>();
+  private final List<String> notices = new ArrayList<>();
+
+  SchemaDraft(Schema base, EditContext context) {
+    this.context = context;
+    base.tables().forEach(table -> tables.add(new TableDraft(table)));
+  }
+
+  EditContext context() {
+    return context;
+  }
+
+  long newId() {
+    return context.ids().getAsLong();
+  }
+
+  TableDraft create(String name) {
+    tables.add(new TableDraft(new TableId(newId()), name));
+    return tables.getLast();
+  }
+
+  void drop(TableDraft table) {
+    tables.remove(table);
+    if (table.origin != null) {
+      dropped.add(new TableChange.Dropped(table.origin));
+    }
+  }
+
+  SchemaChange change() {
+    return new SchemaChange(
+        Stream.concat(dropped.stream(), tables.stream().flatMap(table -> table.change().stream()))
+            .toList());
+  }
+
+  /** Finds a table. It is absent, with a notice, only under IF EXISTS. */
+  Optional<TableDraft> table(RelationName name, boolean ifExists) {
+    Optional<TableDraft> table =
+        tables.stream()
+            .filter(each -> name.isPublic() && each.name.equals(name.name()))
+            .findFirst();
+    if (table.isEmpty()) {
+      missing(
+          name,
+          "a table",
+          ifExists,
+          new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    }
+    return table;
+  }
+
+  /** Finds an index's table. It is absent, with a notice, only under IF EXISTS. */
+  Optional<TableDraft> tableOfIndex(RelationName name, boolean ifExists, SqlState whenMissing) {
+    Optional<TableDraft> table =
+        tables.stream()
+            .filter(each -> name.isPublic() && each.indexNames().anyMatch(name.name()::equals))
+            .findFirst();
+    if (table.isEmpty()) {
+      missing(
+          name,
+          "an index",
+          ifExists,
+          new SqlException(whenMissing, "index \"" + name + "\" does not exist"));
+    }
+    return table;
+  }
+
+  private void missing(RelationName name, String kind, boolean ifExists, SqlException error) {
+    if (name.isPublic() && hasRelation(name.name())) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not " + kind);
+    }
+    if (!ifExists) {
+      requirePublic(name);
+    }
+    skipOrThrow(ifExists, error);
+  }
+
+  /**
+   * Returns whether a name is free for a new table or index. It is taken, with a notice, only under
+   * IF NOT EXISTS.
+   */
+  boolean claim(String name, boolean ifNotExists) {
+    boolean taken = hasRelation(name);
+    if (taken) {
+      skipOrThrow(
+          ifNotExists,
+          new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists"));
+    }
+    return !taken;
+  }
+
+  boolean hasRelation(String name) {
+    return tables.stream()
+        .anyMatch(table -> table.name.equals(name) || table.indexNames().anyMatch(name::equals));
+  }
+
+  boolean hasConstraint(String name) {
+    return tables.stream().anyMatch(table -> table.hasConstraint(name));
+  }
+
+  /** Raises the error, or under IF EXISTS and IF NOT EXISTS makes a notice of it. */
+  void skipOrThrow(boolean skip, SqlException error) {
+    if (!skip) {
+      throw error;
+    }
+    notice(error.getMessage() + ", skipping");
+  }
+
+  void notice(String text) {
+    notices.add(text);
+  }
+
+  List<String> takeNotices() {
+    List<String> taken = List.copyOf(notices);
+    notices.clear();
+    return taken;
+  }
+
+  static void requirePublic(RelationName name) {
+    if (!name.isPublic()) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME,
+          "schema \"" + name.schema() + "\" does not exist",
+          null,
+          "Every table is in schema public.");
+    }
+  }
+}

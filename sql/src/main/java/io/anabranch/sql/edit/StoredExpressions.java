@@ -1,0 +1,109 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.expr.Volatility;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Parameters;
+import io.anabranch.sql.bind.Retyping;
+import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.Term;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the expressions that a table keeps, with the limits that PostgreSQL puts on each kind. */
+final class StoredExpressions {
+  private static final Scope NO_COLUMNS =
+      _ -> {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
+      };
+
+  private final TableDraft table;
+  private final Environment environment;
+
+  StoredExpressions(TableDraft table, EditContext context) {
+    this.table = table;
+    this.environment = context.environment();
+  }
+
+  /** Returns null for no default, which DEFAULT NULL also is. */
+  @Nullable Expr defaultValue(@Nullable Term term, Column column) {
+    return term == null || term instanceof Term.Null
+        ? null
+        : stored(new Binder(NO_COLUMNS, Parameters.none()).assign(term, column));
+  }
+
+  Expr generated(Term term, Column column) {
+    Expr expr = stored(binder().assign(term, column));
+    for (ColumnId input : Exprs.columns(expr)) {
+      if (input.equals(column.id()) || table.column(input).generated() != null) {
+        throw readsGenerated(table.column(input));
+      }
+    }
+    if (!table.generatedFrom(column.id()).isEmpty()) {
+      throw readsGenerated(column);
+    }
+    return requireImmutable(expr, "generation expression");
+  }
+
+  Expr check(Term term) {
+    Expr condition = stored(binder().condition(term, "CHECK"));
+    // PostgreSQL allows it, but here every replica must reach the same verdict on a row.
+    if (Exprs.volatility(condition) != Volatility.IMMUTABLE) {
+      throw SqlException.unsupported("a check that depends on the time, the time zone or chance");
+    }
+    return condition;
+  }
+
+  /**
+   * A column that becomes timestamptz makes its checks depend on the time zone, which is then
+   * fixed.
+   */
+  Check retyped(Check check, Map<ColumnId, Expr> columns) {
+    return check.map(condition ->
+        Exprs.pin(
+            Typing.condition(Retyping.rebind(condition, columns), "CHECK"),
+            new Environment(0, environment.timeZone()),
+            0,
+            List.of()));
+  }
+
+  Expr indexPart(Term term) {
+    return requireImmutable(stored(binder().bind(term)), "index expression");
+  }
+
+  Expr indexPredicate(Term term) {
+    return requireImmutable(stored(binder().condition(term, "WHERE")), "index predicate");
+  }
+
+  static Expr requireImmutable(Expr expr, String place) {
+    if (Exprs.volatility(expr) != Volatility.IMMUTABLE) {
+      throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, place + " is not immutable");
+    }
+    return expr;
+  }
+
+  private Expr stored(Expr expr) {
+    return RowMapping.bounded(Exprs.readLiterals(expr, environment));
+  }
+
+  private static SqlException readsGenerated(Column column) {
+    return new SqlException(
+        SqlState.INVALID_OBJECT_DEFINITION,
+        "cannot use generated column \"" + column.name() + "\" in column generation expression");
+  }
+
+  private Binder binder() {
+    return new Binder(Scope.of(table.columns, table.name), Parameters.none());
+  }
+}

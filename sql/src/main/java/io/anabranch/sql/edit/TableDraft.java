@@ -1,0 +1,138 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A table while it is edited. Unlike a finished one, it may lack a primary key. */
+final class TableDraft {
+  /** The table before any edit, or null for a new one. */
+  final @Nullable Table origin;
+
+  final List<Column> columns = new ArrayList<>();
+  final List<Index> indexes = new ArrayList<>();
+  final List<Check> checks = new ArrayList<>();
+
+  /** Each column's value in the rows that exist, over the columns of the origin. */
+  final Map<ColumnId, Expr> values = new HashMap<>();
+
+  String name;
+  Table.@Nullable PrimaryKey primaryKey;
+  @Nullable ColumnId shardKey;
+  private final TableId id;
+
+  TableDraft(TableId id, String name) {
+    this.origin = null;
+    this.id = id;
+    this.name = name;
+  }
+
+  TableDraft(Table origin) {
+    this.origin = origin;
+    this.id = origin.id();
+    this.name = origin.name();
+    this.primaryKey = origin.primaryKey();
+    this.shardKey = origin.shardKey();
+    columns.addAll(origin.columns());
+    indexes.addAll(origin.indexes());
+    checks.addAll(origin.checks());
+    columns.forEach(column -> values.put(column.id(), column.reference()));
+  }
+
+  Optional<Column> findColumn(String columnName) {
+    return columns.stream().filter(column -> column.name().equals(columnName)).findFirst();
+  }
+
+  Column column(String columnName) {
+    return findColumn(columnName).orElseThrow(() -> noColumn(columnName));
+  }
+
+  Column column(ColumnId columnId) {
+    return columns.stream()
+        .filter(column -> column.id().equals(columnId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  SqlException noColumn(String columnName) {
+    return new SqlException(SqlState.UNDEFINED_COLUMN, describe(columnName) + " does not exist");
+  }
+
+  String describe(String columnName) {
+    return "column \"%s\" of relation \"%s\"".formatted(columnName, name);
+  }
+
+  void replace(Column changed) {
+    columns.replaceAll(column -> column.id().equals(changed.id()) ? changed : column);
+  }
+
+  boolean isKey(ColumnId column) {
+    return primaryKey != null && primaryKey.columns().contains(column);
+  }
+
+  boolean hasKeyNamed(String keyName) {
+    return primaryKey != null && primaryKey.name().equals(keyName);
+  }
+
+  Stream<String> indexNames() {
+    return Stream.concat(
+        Stream.ofNullable(primaryKey).map(Table.PrimaryKey::name),
+        indexes.stream().map(Index::name));
+  }
+
+  boolean hasConstraint(String constraint) {
+    return hasKeyNamed(constraint)
+        || checks.stream().anyMatch(check -> check.name().equals(constraint))
+        || indexes.stream()
+            .anyMatch(index -> index.constraint() && index.name().equals(constraint));
+  }
+
+  /** Returns the generated columns that read a column. */
+  List<Column> generatedFrom(ColumnId input) {
+    return columns.stream()
+        .filter(column ->
+            column.generated() != null && Exprs.columns(column.generated()).contains(input))
+        .toList();
+  }
+
+  Optional<TableChange> change() {
+    if (primaryKey == null || shardKey == null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a table without a primary key is not supported",
+          "Table \"" + name + "\" would have none.",
+          "Add a primary key in the same statement or transaction.");
+    }
+    Table after =
+        new Table(
+            id,
+            name,
+            List.copyOf(columns),
+            primaryKey,
+            shardKey,
+            List.copyOf(indexes),
+            List.copyOf(checks));
+    if (origin == null) {
+      return Optional.of(new TableChange.Created(after));
+    }
+    var altered =
+        new TableChange.Altered(
+            origin, after, RowMapping.of(origin.layout(), after.layout(), values));
+    return altered.changesNothing() ? Optional.empty() : Optional.of(altered);
+  }
+}
