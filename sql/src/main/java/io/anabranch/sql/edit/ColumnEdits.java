@@ -2,11 +2,14 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.Conversions;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.Term;
