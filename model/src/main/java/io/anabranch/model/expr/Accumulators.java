@@ -23,6 +23,7 @@ import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,15 @@ final class Accumulators {
     if (aggregate.distinct()) {
       return new Distinct(
           input,
-          new Aggregate(aggregate.function(), aggregate.argument(), false, aggregate.type()));
+          new Aggregate(
+              aggregate.function(),
+              aggregate.argument(),
+              false,
+              aggregate.type(),
+              aggregate.separator()));
     }
     return switch (aggregate.function()) {
+      case STRING_AGG -> new Joined(aggregate.separator());
       case COUNT -> new Count();
       case SUM, AVG -> new Sum(input, aggregate);
       case MIN, BOOL_AND -> new Extreme(input, -1);
@@ -111,6 +118,38 @@ final class Accumulators {
     @Override
     public @Nullable Object result() {
       return best;
+    }
+  }
+
+  private static final class Joined implements Accumulator {
+    private final StringJoiner joined;
+    private boolean empty = true;
+
+    Joined(String separator) {
+      joined = new StringJoiner(separator);
+    }
+
+    @Override
+    public void add(@Nullable Object value) {
+      if (value != null) {
+        TextFunctions.checkLength(joined.add((String) value).length());
+        empty = false;
+      }
+    }
+
+    @Override
+    public Bytes state() {
+      return stateCodec(Type.TEXT).encode(Collections.singletonList(result()));
+    }
+
+    @Override
+    public void merge(Bytes state) {
+      add(stateCodec(Type.TEXT).get(state, 0));
+    }
+
+    @Override
+    public @Nullable Object result() {
+      return empty ? null : joined.toString();
     }
   }
 

@@ -1,10 +1,13 @@
 package io.anabranch.model.expr;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  * An aggregate function over an expression.
  *
  * @param argument null for count(*)
+ * @param separator what string_agg puts between values
  */
-public record Aggregate(Function function, @Nullable Expr argument, boolean distinct, Type type) {
+public record Aggregate(
+    Function function, @Nullable Expr argument, boolean distinct, Type type, String separator) {
+  public Aggregate(Function function, @Nullable Expr argument, boolean distinct, Type type) {
+    this(function, argument, distinct, type, "");
+  }
+
   /** The aggregate functions. */
   public enum Function {
     COUNT,
@@ -23,7 +32,8 @@ public record Aggregate(Function function, @Nullable Expr argument, boolean dist
     MIN,
     MAX,
     BOOL_AND,
-    BOOL_OR
+    BOOL_OR,
+    STRING_AGG
   }
 
   public static boolean isAggregate(String name) {
@@ -46,6 +56,9 @@ public record Aggregate(Function function, @Nullable Expr argument, boolean dist
     if (function == Function.COUNT && arguments.isEmpty()) {
       return new Aggregate(function, null, false, Type.BIGINT);
     }
+    if (function == Function.STRING_AGG && arguments.size() == 2) {
+      return stringAgg(arguments, distinct);
+    }
     if (arguments.size() != 1) {
       throw Typing.noFunction(name, arguments, false);
     }
@@ -55,6 +68,25 @@ public record Aggregate(Function function, @Nullable Expr argument, boolean dist
       throw Typing.noFunction(name, arguments, false);
     }
     return new Aggregate(function, argument, distinct, Type.of(result));
+  }
+
+  private static Aggregate stringAgg(List<Expr> arguments, boolean distinct) {
+    if (!Casts.allowed(arguments.getFirst().type().kind(), Kind.TEXT, Casts.Context.IMPLICIT)) {
+      throw Typing.noFunction("string_agg", arguments, false);
+    }
+    if (!(Typing.cast(arguments.getLast(), Type.TEXT) instanceof Expr.Constant separator)) {
+      throw SqlException.unsupported("string_agg with a separator that is not a constant");
+    }
+    return new Aggregate(
+        Function.STRING_AGG,
+        Typing.toKind(arguments.getFirst(), Kind.TEXT),
+        distinct,
+        Type.TEXT,
+        Objects.toString(Exprs.value(separator), ""));
+  }
+
+  public Aggregate withArgument(@Nullable Expr other) {
+    return new Aggregate(function, other, distinct, type, separator);
   }
 
   private static @Nullable Kind resultKind(Function function, Kind argument) {
@@ -74,6 +106,7 @@ public record Aggregate(Function function, @Nullable Expr argument, boolean dist
             case VARCHAR -> Kind.TEXT;
             default -> argument;
           };
+      case STRING_AGG -> null;
       case BOOL_AND, BOOL_OR -> argument == Kind.BOOLEAN ? argument : null;
     };
   }

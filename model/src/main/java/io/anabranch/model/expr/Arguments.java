@@ -10,6 +10,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one call. The typed getters are for arguments that are not NULL. */
@@ -34,6 +35,11 @@ final class Arguments {
 
   @Nullable Object nullable(int index) {
     return values[index];
+  }
+
+  /** Returns the places, from one on, of the arguments that are not NULL. */
+  IntStream notNull(int first) {
+    return IntStream.range(first, values.length).filter(index -> values[index] != null);
   }
 
   Object value(int index) {

@@ -19,7 +19,14 @@ final class Functions {
 
   private static ImmutableListMultimap<String, Signature> defineAll() {
     Library library = new Library();
+    GeneralFunctions.defineIn(library);
     NumberFunctions.defineIn(library);
+    MathFunctions.defineIn(library);
+    TextFunctions.defineIn(library);
+    PatternFunctions.defineIn(library);
+    ByteFunctions.defineIn(library);
+    TimeFunctions.defineIn(library);
+    JsonFunctions.defineIn(library);
     return library.build();
   }
 

@@ -3,7 +3,6 @@ package io.anabranch.model.type;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Type.Kind;
-import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -45,9 +44,10 @@ final class DateTimeText {
   static long parse(Kind kind, String text, ZoneId zone) {
     try {
       return kind == Kind.TIMESTAMP && isPlain(text) ? readPlain(text) : read(kind, text, zone);
-    } catch (DateTimeException e) {
-      throw new SqlException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
+    } catch (SqlException e) {
+      throw e.state() == SqlState.DATETIME_FIELD_OVERFLOW
+          ? new SqlException(e.state(), e.getMessage() + ": \"" + text + "\"")
+          : e;
     }
   }
 
@@ -66,7 +66,7 @@ final class DateTimeText {
       fraction = fraction * 10 + (i < text.length() ? text.charAt(i) - '0' : 0);
     }
     long date =
-        date(
+        DateTimes.date(
             Integer.parseInt(text, 0, 4, 10),
             false,
             Integer.parseInt(text, 5, 7, 10),
@@ -102,7 +102,7 @@ final class DateTimeText {
         boolean beforeChrist =
             "bc".equals(fields.group("era")) || "bc".equals(fields.group("lastEra"));
         long date =
-            date(
+            DateTimes.date(
                 number(fields, "year"),
                 beforeChrist,
                 month(fields.group("month")),
@@ -118,13 +118,6 @@ final class DateTimeText {
     };
   }
 
-  private static long date(int year, boolean beforeChrist, int month, int day) {
-    if (year == 0) {
-      throw new DateTimeException("there is no year 0");
-    }
-    return DateTimes.date(LocalDate.of(beforeChrist ? 1 - year : year, month, day));
-  }
-
   private static int month(String month) {
     return Character.isDigit(month.charAt(0))
         ? Integer.parseInt(month)
@@ -135,7 +128,7 @@ final class DateTimeText {
     int hour = number(fields, "hour");
     if (fields.group("half") != null) {
       if (hour > 12) {
-        throw new DateTimeException("hour");
+        throw DateTimes.fieldOutOfRange();
       }
       hour = hour % 12 + (fields.group("half").equals("pm") ? 12 : 0);
     }
@@ -148,13 +141,8 @@ final class DateTimeText {
     return timeOfDay(hour, number(fields, "minute"), number(fields, "second"), fraction);
   }
 
-  /** Allows a leap second and 24:00:00, as PostgreSQL does. */
   private static long timeOfDay(int hour, int minute, int second, long fraction) {
-    long micros = ((hour * 60L + minute) * 60 + second) * DateTimes.MICROS_PER_SECOND + fraction;
-    if (minute > 59 || second > 60 || micros > DateTimes.MICROS_PER_DAY) {
-      throw new DateTimeException("time of day");
-    }
-    return micros;
+    return DateTimes.timeOfDay(hour, minute, second * DateTimes.MICROS_PER_SECOND + fraction);
   }
 
   private static Optional<ZoneId> zone(Matcher fields, Kind kind, String text) {

@@ -7,6 +7,8 @@ import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.Year;
+import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
@@ -40,6 +42,36 @@ public final class DateTimes {
 
   public static long date(LocalDate date) {
     return checkedDate(date.toEpochDay() - UNIX_DAYS);
+  }
+
+  public static long date(int year, boolean beforeChrist, int month, int day) {
+    if (year < 1 || year > Year.MAX_VALUE || month < 1 || month > 12) {
+      throw fieldOutOfRange();
+    }
+    YearMonth yearMonth = YearMonth.of(beforeChrist ? 1 - year : year, month);
+    if (!yearMonth.isValidDay(day)) {
+      throw fieldOutOfRange();
+    }
+    return date(yearMonth.atDay(day));
+  }
+
+  /** Returns the microseconds since midnight. A leap second and 24:00:00 are allowed. */
+  public static long timeOfDay(long hour, long minute, long micros) {
+    long total = hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + micros;
+    if (hour < 0
+        || hour > 24
+        || minute < 0
+        || minute > 59
+        || micros < 0
+        || micros >= 61 * MICROS_PER_SECOND
+        || total > MICROS_PER_DAY) {
+      throw fieldOutOfRange();
+    }
+    return total;
+  }
+
+  static SqlException fieldOutOfRange() {
+    return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range");
   }
 
   public static LocalDate localDate(long date) {

@@ -1,0 +1,305 @@
+package io.anabranch.model.expr;
+
+import static io.anabranch.model.expr.Library.ANY;
+import static io.anabranch.model.type.Type.Kind.BOOLEAN;
+import static io.anabranch.model.type.Type.Kind.INTEGER;
+import static io.anabranch.model.type.Type.Kind.JSONB;
+import static io.anabranch.model.type.Type.Kind.TEXT;
+
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Json;
+import io.anabranch.model.type.Json.Array;
+import io.anabranch.model.type.Json.Members;
+import io.anabranch.model.type.Type;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators and functions of jsonb. There are no array types, so a path or a list of keys is
+ * text in the form of an array literal, such as '{a,0}'.
+ */
+final class JsonFunctions {
+  private static final java.util.regex.Pattern ELEMENT =
+      java.util.regex.Pattern.compile(
+          "\\G\\s*+(?:\"((?:[^\"\\\\]|\\\\.)*+)\"\\s*+|([^\",{}\\\\]++))(?:,|$)");
+
+  private JsonFunctions() {}
+
+  static void defineIn(Library library) {
+    defineGetter(
+        library.define("->", JSONB, JSONB, TEXT),
+        library.define("->>", TEXT, JSONB, TEXT),
+        a -> a.json(0) instanceof Members object ? object.members().get(a.text(1)) : null);
+    defineGetter(
+        library.define("->", JSONB, JSONB, INTEGER),
+        library.define("->>", TEXT, JSONB, INTEGER),
+        a ->
+            a.json(0) instanceof Members
+                ? null
+                : child(new Array(elements(a.json(0))), a.printed(1)));
+    defineGetter(
+        library.define("#>", JSONB, JSONB, TEXT),
+        library.define("#>>", TEXT, JSONB, TEXT),
+        a -> follow(a.json(0), list(a.text(1))));
+    defineGetter(
+        library.define("jsonb_extract_path", JSONB, JSONB, TEXT, TEXT).variadic(),
+        library.define("jsonb_extract_path_text", TEXT, JSONB, TEXT, TEXT).variadic(),
+        a -> follow(a.json(0), a.notNull(1).mapToObj(a::text).toList()));
+    library.define("@>", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a.json(0), a.json(1)));
+    library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a.json(1), a.json(0)));
+    library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
+    library
+        .define("?|", BOOLEAN, JSONB, TEXT)
+        .as(a -> list(a.text(1)).stream().anyMatch(key -> has(a.json(0), key)));
+    library
+        .define("?&", BOOLEAN, JSONB, TEXT)
+        .as(a -> list(a.text(1)).stream().allMatch(key -> has(a.json(0), key)));
+    library.define("||", JSONB, JSONB, JSONB).as(a -> concatenate(a.json(0), a.json(1)));
+    library.define("-", JSONB, JSONB, TEXT).as(a -> withoutKey(container(a.json(0)), a.text(1)));
+    library
+        .define("-", JSONB, JSONB, INTEGER)
+        .as(a ->
+            edit(
+                array(a.json(0), "cannot delete by position from"),
+                List.of(a.printed(1)),
+                null,
+                false));
+    library
+        .define("#-", JSONB, JSONB, TEXT)
+        .as(a -> edit(container(a.json(0)), list(a.text(1)), null, false));
+    library
+        .define("jsonb_set", JSONB, JSONB, TEXT, JSONB)
+        .as(a -> edit(container(a.json(0)), list(a.text(1)), a.json(2), true));
+    library
+        .define("jsonb_set", JSONB, JSONB, TEXT, JSONB, BOOLEAN)
+        .as(a -> edit(container(a.json(0)), list(a.text(1)), a.json(2), a.bool(3)));
+    library.define("jsonb_typeof", TEXT, JSONB).as(a -> a.json(0).typeName());
+    library
+        .define("jsonb_array_length", INTEGER, JSONB)
+        .as(a -> (long) array(a.json(0), "cannot get array length of").elements().size());
+    library.define("jsonb_strip_nulls", JSONB, JSONB).as(a -> stripNulls(a.json(0)));
+    library.define("to_jsonb", JSONB, ANY).stable().as(a -> toJson(a, 0));
+    library
+        .define("jsonb_build_array", JSONB, ANY)
+        .variadic()
+        .stable()
+        .calledOnNull()
+        .as(a -> new Array(IntStream.range(0, a.count()).mapToObj(i -> toJson(a, i)).toList()));
+    library
+        .define("jsonb_build_object", JSONB, ANY)
+        .variadic()
+        .stable()
+        .calledOnNull()
+        .as(JsonFunctions::buildObject);
+  }
+
+  private static void defineGetter(
+      Library.Definition asJson, Library.Definition asText, Signature.Body getter) {
+    asJson.as(getter);
+    asText.as(a ->
+        switch (getter.apply(a)) {
+          case null -> null;
+          case Json.Null _ -> null;
+          case Json.Text(String text) -> text;
+          case Object other -> other.toString();
+        });
+  }
+
+  private static List<String> list(String literal) {
+    String text = literal.strip();
+    boolean braced = text.startsWith("{") && text.endsWith("}");
+    String inner = braced ? text.substring(1, text.length() - 1).strip() : "";
+    List<String> elements = new ArrayList<>();
+    int end = 0;
+    for (var element = ELEMENT.matcher(inner); element.find(); end = element.end()) {
+      elements.add(
+          element.group(1) == null
+              ? element.group(2).strip()
+              : element.group(1).replaceAll("\\\\(.)", "$1"));
+    }
+    if (!braced || end < inner.length()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + literal + "\"");
+    }
+    return elements;
+  }
+
+  /** Returns an array's elements. Any other value counts as an array of itself. */
+  private static List<Json> elements(Json value) {
+    return value instanceof Array array ? array.elements() : List.of(value);
+  }
+
+  private static @Nullable Json child(@Nullable Json value, String step) {
+    if (value instanceof Array(List<Json> elements)) {
+      Integer index = Ints.tryParse(step);
+      return (index == null || index >= elements.size() || index < -elements.size())
+          ? null
+          : elements.get(Math.floorMod(index, elements.size()));
+    }
+    return value instanceof Members object ? object.members().get(step) : null;
+  }
+
+  private static @Nullable Json follow(Json value, List<String> path) {
+    Json found = value;
+    for (String step : path) {
+      found = child(found, step);
+    }
+    return found;
+  }
+
+  private static boolean has(Json value, String key) {
+    return value instanceof Members object
+        ? object.members().containsKey(key)
+        : elements(value).contains(new Json.Text(key));
+  }
+
+  private static boolean containsAtTop(Json whole, Json part) {
+    return contains(
+        whole,
+        (whole instanceof Array && !(part instanceof Members)) ? new Array(elements(part)) : part);
+  }
+
+  private static boolean contains(@Nullable Json whole, Json part) {
+    return switch (part) {
+      case Members wanted ->
+          whole instanceof Members object
+              && wanted.members().entrySet().stream()
+                  .allMatch(
+                      member -> contains(object.members().get(member.getKey()), member.getValue()));
+      case Array wanted ->
+          whole instanceof Array array
+              && wanted.elements().stream()
+                  .allMatch(element ->
+                      array.elements().stream().anyMatch(held -> contains(held, element)));
+      default -> whole != null && whole.sortKey().equals(part.sortKey());
+    };
+  }
+
+  private static Json concatenate(Json left, Json right) {
+    if (left instanceof Members first && right instanceof Members second) {
+      Map<String, Json> members = new HashMap<>(first.members());
+      members.putAll(second.members());
+      return new Members(members);
+    }
+    return new Array(Stream.concat(elements(left).stream(), elements(right).stream()).toList());
+  }
+
+  private static Json withoutKey(Json value, String key) {
+    return value instanceof Array array
+        ? new Array(
+            array.elements().stream()
+                .filter(element -> !element.equals(new Json.Text(key)))
+                .toList())
+        : edit(value, List.of(key), null, false);
+  }
+
+  /** Replaces what a path leads to, or removes it if the replacement is null. */
+  private static Json edit(
+      Json value, List<String> path, @Nullable Json replacement, boolean create) {
+    if (path.isEmpty()) {
+      return value;
+    }
+    String step = path.getFirst();
+    Integer index = Ints.tryParse(step);
+    if (value instanceof Array && index == null) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
+    }
+    Json old = child(value, step);
+    if (old == null && !(create && path.size() == 1)) {
+      return value;
+    }
+    Json changed =
+        (old == null || path.size() == 1)
+            ? replacement
+            : edit(old, path.subList(1, path.size()), replacement, create);
+    if (value instanceof Members object) {
+      Map<String, Json> members = new HashMap<>(object.members());
+      members.compute(step, (_, _) -> changed);
+      return new Members(members);
+    }
+    if (value instanceof Array array && index != null) {
+      List<Json> elements = new ArrayList<>(array.elements());
+      int at = Math.clamp(index < 0 ? index + elements.size() : index, 0, elements.size());
+      if (old != null) {
+        elements.remove(at);
+      }
+      if (changed != null) {
+        elements.add(at, changed);
+      }
+      return new Array(elements);
+    }
+    return value;
+  }
+
+  private static Json stripNulls(Json value) {
+    return switch (value) {
+      case Members object ->
+          new Members(
+              Maps.transformValues(
+                  Maps.filterValues(object.members(), member -> !(member instanceof Json.Null)),
+                  JsonFunctions::stripNulls));
+      case Array array ->
+          new Array(array.elements().stream().map(JsonFunctions::stripNulls).toList());
+      default -> value;
+    };
+  }
+
+  private static Json toJson(Arguments a, int index) {
+    Type type = a.type(index);
+    return switch (a.nullable(index)) {
+      case null -> new Json.Null();
+      case Json json -> json;
+      case Boolean truth -> new Json.Bool(truth);
+      case Number number
+          when Casts.Category.of(type.kind()) == Casts.Category.NUMBER
+              && (number instanceof BigDecimal || Double.isFinite(number.doubleValue())) ->
+          Json.parse(a.printed(index));
+      // Timestamps take ISO 8601's form: a T before the time, and minutes in the offset.
+      case Long _ when type.isTimestamp() ->
+          new Json.Text(
+              a.printed(index).replaceFirst(" ", "T").replaceFirst("[+-]\\d\\d(?=$| BC)", "$0:00"));
+      default -> new Json.Text(a.printed(index));
+    };
+  }
+
+  private static Json buildObject(Arguments a) {
+    if (a.count() % 2 != 0) {
+      throw invalid("argument list must have even number of elements");
+    }
+    Map<String, Json> members = new HashMap<>();
+    for (int i = 0; i < a.count(); i += 2) {
+      if (a.nullable(i) == null) {
+        throw invalid("argument " + (i + 1) + ": key must not be null");
+      }
+      Json key = toJson(a, i);
+      members.put(key instanceof Json.Text text ? text.value() : key.toString(), toJson(a, i + 1));
+    }
+    return new Members(members);
+  }
+
+  private static Json container(Json value) {
+    return value instanceof Members ? value : array(value, "cannot change a part of");
+  }
+
+  private static Array array(Json value, String refusal) {
+    if (value instanceof Array array) {
+      return array;
+    }
+    throw invalid(refusal + (value instanceof Members ? " an object" : " a scalar"));
+  }
+
+  private static SqlException invalid(String message) {
+    return new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+  }
+}

@@ -1,0 +1,188 @@
+package io.anabranch.model.expr;
+
+import static io.anabranch.model.type.Type.Kind.DOUBLE;
+import static io.anabranch.model.type.Type.Kind.NUMERIC;
+
+import ch.obermuhlner.math.big.BigDecimalMath;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Numerics;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.function.Function;
+
+/**
+ * Roots, powers and logarithms. They use {@link StrictMath}, whose results are the same on every
+ * machine, because replicas compute generated columns and index entries each for itself.
+ */
+final class MathFunctions {
+  /** Digits computed past those that are kept, so that the last kept one is rounded rightly. */
+  private static final int GUARD_DIGITS = 10;
+
+  /** The most whole digits of an inexact result. More would take seconds to compute. */
+  private static final int MAX_WHOLE_DIGITS = 2600;
+
+  private MathFunctions() {}
+
+  static void defineIn(Library library) {
+    library.define("pi", DOUBLE).as(_ -> Math.PI);
+    library
+        .define("sqrt |/", DOUBLE, DOUBLE)
+        .as(a -> {
+          checkRoot(a.floating(0));
+          return StrictMath.sqrt(a.floating(0));
+        });
+    library.define("cbrt ||/", DOUBLE, DOUBLE).as(a -> StrictMath.cbrt(a.floating(0)));
+    library
+        .define("exp", DOUBLE, DOUBLE)
+        .as(a ->
+            Casts.checkedFloating(
+                StrictMath.exp(a.floating(0)),
+                Double.isInfinite(a.floating(0)),
+                Double.isInfinite(a.floating(0))));
+    library
+        .define("ln", DOUBLE, DOUBLE)
+        .as(a -> {
+          checkLogarithm(a.floating(0));
+          return StrictMath.log(a.floating(0));
+        });
+    library
+        .define("log log10", DOUBLE, DOUBLE)
+        .as(a -> {
+          checkLogarithm(a.floating(0));
+          return StrictMath.log10(a.floating(0));
+        });
+    library
+        .define("^ power pow", DOUBLE, DOUBLE, DOUBLE)
+        .as(a -> power(a.floating(0), a.floating(1)));
+    library.define("sqrt", NUMERIC, NUMERIC).as(a -> root(a.numeric(0)));
+    library.define("exp", NUMERIC, NUMERIC).as(a -> exponential(a.numeric(0)));
+    library
+        .define("ln", NUMERIC, NUMERIC)
+        .as(a ->
+            inexact(
+                logarithmDigits(a.numeric(0)),
+                context -> BigDecimalMath.log(a.numeric(0), context),
+                a.numeric(0)));
+    library.define("log log10", NUMERIC, NUMERIC).as(a -> logarithm(BigDecimal.TEN, a.numeric(0)));
+    library.define("log", NUMERIC, NUMERIC, NUMERIC).as(a -> logarithm(a.numeric(0), a.numeric(1)));
+    library
+        .define("^ power pow", NUMERIC, NUMERIC, NUMERIC)
+        .as(a -> power(a.numeric(0), a.numeric(1)));
+  }
+
+  private static double power(double base, double exponent) {
+    checkPower(base, exponent, Double.isNaN(exponent) || exponent == Math.rint(exponent));
+    boolean exact = base == 0 || Double.isInfinite(base) || Double.isInfinite(exponent);
+    return Math.abs(base) == 1 && (base > 0 || Double.isInfinite(exponent))
+        ? 1
+        : Casts.checkedFloating(StrictMath.pow(base, exponent), exact, exact);
+  }
+
+  private static BigDecimal root(BigDecimal number) {
+    checkRoot(number.signum());
+    return inexact(2 * Numerics.weight(number) + 1, number::sqrt, number);
+  }
+
+  private static BigDecimal exponential(BigDecimal exponent) {
+    double digits = exponent.doubleValue() * StrictMath.log10(Math.E);
+    return inexact(
+        (int) digits,
+        context ->
+            digits < -MAX_WHOLE_DIGITS ? BigDecimal.ZERO : BigDecimalMath.exp(exponent, context),
+        exponent);
+  }
+
+  private static BigDecimal logarithm(BigDecimal base, BigDecimal number) {
+    int digits = logarithmDigits(number) - logarithmDigits(base);
+    if (base.compareTo(BigDecimal.ONE) == 0) {
+      throw Numerics.divisionByZero();
+    }
+    return inexact(
+        digits,
+        context ->
+            BigDecimalMath.log(number, context).divide(BigDecimalMath.log(base, context), context),
+        base,
+        number);
+  }
+
+  /** Estimates the power of ten of a number's natural logarithm. */
+  private static int logarithmDigits(BigDecimal number) {
+    checkLogarithm(number.signum());
+    if (Math.abs(number.doubleValue() - 1) > 0.1 + 1e-12) {
+      return (int) StrictMath.log10(Math.abs(roughLogarithm(number)));
+    }
+    BigDecimal excess = number.subtract(BigDecimal.ONE);
+    return excess.signum() == 0 ? 0 : excess.precision() - excess.scale() - 1;
+  }
+
+  private static double roughLogarithm(BigDecimal number) {
+    return BigDecimalMath.log(number.abs(), MathContext.DECIMAL64).doubleValue();
+  }
+
+  private static BigDecimal power(BigDecimal base, BigDecimal exponent) {
+    boolean whole = exponent.stripTrailingZeros().scale() <= 0;
+    checkPower(base.signum(), exponent.signum(), whole);
+    double digits =
+        base.signum() == 0
+            ? 0
+            : exponent.doubleValue() * roughLogarithm(base) * StrictMath.log10(Math.E);
+    int scale =
+        whole ? Numerics.scaleFor(0, base) : Numerics.scaleFor((int) digits, base, exponent);
+    return rounded(
+        (int) digits,
+        scale,
+        context ->
+            digits < -MAX_WHOLE_DIGITS
+                ? BigDecimal.ZERO
+                : BigDecimalMath.pow(base, exponent, context));
+  }
+
+  private static BigDecimal inexact(
+      int wholeDigits, Function<MathContext, BigDecimal> compute, BigDecimal... inputs) {
+    return rounded(
+        wholeDigits, Numerics.scaleFor(Math.max(wholeDigits, -MAX_WHOLE_DIGITS), inputs), compute);
+  }
+
+  private static BigDecimal rounded(
+      int wholeDigits, int scale, Function<MathContext, BigDecimal> compute) {
+    if (wholeDigits > MAX_WHOLE_DIGITS) {
+      throw Numerics.overflow();
+    }
+    return Numerics.round(
+        compute.apply(new MathContext(Math.max(wholeDigits, 0) + scale + GUARD_DIGITS)),
+        scale,
+        RoundingMode.HALF_UP);
+  }
+
+  private static void checkRoot(double number) {
+    if (number < 0) {
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "cannot take square root of a negative number");
+    }
+  }
+
+  private static void checkLogarithm(double number) {
+    if (number <= 0) {
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_LOGARITHM,
+          "cannot take logarithm of " + (number == 0 ? "zero" : "a negative number"));
+    }
+  }
+
+  private static void checkPower(double base, double exponent, boolean wholeExponent) {
+    if (base == 0 && exponent < 0) {
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "zero raised to a negative power is undefined");
+    }
+    if (base < 0 && !wholeExponent) {
+      throw new SqlException(
+          SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+          "a negative number raised to a non-integer power yields a complex result");
+    }
+  }
+}

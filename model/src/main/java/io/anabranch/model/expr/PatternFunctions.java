@@ -1,0 +1,208 @@
+package io.anabranch.model.expr;
+
+import static io.anabranch.model.type.Type.Kind.BOOLEAN;
+import static io.anabranch.model.type.Type.Kind.CHAR;
+import static io.anabranch.model.type.Type.Kind.TEXT;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Texts;
+import io.anabranch.model.type.Type.Kind;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * LIKE and regular expressions. Both run without backtracking blow-ups, since shards evaluate them
+ * while applying commits. The price is that back-references and lookaround are refused.
+ */
+final class PatternFunctions {
+  private static final int CACHED_PATTERNS = 256;
+  private static final int MAX_PATTERN_LENGTH = 4096;
+  private static final int MAX_REPEAT_PRODUCT = 100_000;
+  private static final java.util.regex.Pattern UNSUPPORTED =
+      java.util.regex.Pattern.compile("\\\\[1-9bBmM]|\\(\\?<?[=!]");
+  private static final java.util.regex.Pattern ESCAPE =
+      java.util.regex.Pattern.compile("\\\\.|\\(\\?<?[=!]");
+  private static final java.util.regex.Pattern GROUP_REPEAT =
+      java.util.regex.Pattern.compile("\\)\\{(?:\\d*,)?(\\d{1,9}),?}");
+  private static final Cache<Regex, Pattern> COMPILED =
+      CacheBuilder.newBuilder().maximumSize(CACHED_PATTERNS).build();
+
+  private record Regex(String source, boolean ignoreCase) {}
+
+  private PatternFunctions() {}
+
+  static void defineIn(Library library) {
+    // A char(n) keeps its padding when it is matched, unlike when it is cast to text.
+    for (Kind subject : List.of(TEXT, CHAR)) {
+      library.define("~~", BOOLEAN, subject, TEXT).as(a -> like(a.text(0), a.text(1)));
+      library
+          .define("~~*", BOOLEAN, subject, TEXT)
+          .as(a -> like(TextFunctions.lower(a.text(0)), TextFunctions.lower(a.text(1))));
+      library.define("~", BOOLEAN, subject, TEXT).as(a -> matcher(a.text(0), a.text(1), "").find());
+      library
+          .define("~*", BOOLEAN, subject, TEXT)
+          .as(a -> matcher(a.text(0), a.text(1), "i").find());
+    }
+    library.define("like_escape", TEXT, TEXT, TEXT).as(a -> withBackslashes(a.text(0), a.text(1)));
+    library
+        .define("regexp_like", BOOLEAN, TEXT, TEXT)
+        .as(a -> matcher(a.text(0), a.text(1), "").find());
+    library
+        .define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT)
+        .as(a -> matcher(a.text(0), a.text(1), a.text(2)).find());
+    library.define("regexp_substr", TEXT, TEXT, TEXT).as(a -> firstMatch(a, 0));
+    library.define("substring", TEXT, TEXT, TEXT).as(a -> firstMatch(a, 1));
+    library.define("regexp_replace", TEXT, TEXT, TEXT, TEXT).as(a -> replace(a, ""));
+    library.define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT).as(a -> replace(a, a.text(3)));
+  }
+
+  /**
+   * On a mismatch only the last % needs to take more, which bounds the work by length times length.
+   */
+  private static boolean like(String text, String pattern) {
+    int at = 0;
+    int next = 0;
+    int afterPercent = -1;
+    int retryAt = 0;
+    while (at < text.length()) {
+      int symbol = next < pattern.length() ? pattern.codePointAt(next) : -1;
+      boolean escaped = symbol == '\\';
+      if (escaped && next + 1 == pattern.length()) {
+        throw new SqlException(
+            SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+      }
+      if (symbol == '%') {
+        afterPercent = ++next;
+        retryAt = at;
+      } else if (symbol == '_'
+          || (escaped ? pattern.codePointAt(next + 1) : symbol) == text.codePointAt(at)) {
+        at = text.offsetByCodePoints(at, 1);
+        next = pattern.offsetByCodePoints(next, escaped ? 2 : 1);
+      } else if (afterPercent >= 0) {
+        retryAt = text.offsetByCodePoints(retryAt, 1);
+        at = retryAt;
+        next = afterPercent;
+      } else {
+        return false;
+      }
+    }
+    return pattern.substring(next).chars().allMatch(c -> c == '%');
+  }
+
+  /** Rewrites a LIKE pattern with its own ESCAPE character to use the backslash. */
+  private static String withBackslashes(String pattern, String escape) {
+    if (Texts.length(escape) > 1) {
+      throw new SqlException(
+          SqlState.INVALID_ESCAPE_SEQUENCE,
+          "invalid escape string",
+          null,
+          "Escape string must be empty or one character.");
+    }
+    StringBuilder out = new StringBuilder();
+    boolean escaping = false;
+    for (int point : pattern.codePoints().toArray()) {
+      boolean escaped = escaping;
+      escaping = !escaped && escape.indexOf(point) >= 0;
+      out.append(
+          escaping ? "\\" : (point == '\\' && !escaped) ? "\\\\" : Character.toString(point));
+    }
+    return out.toString();
+  }
+
+  private static Matcher matcher(String text, String source, String flags) {
+    if (!flags.chars().allMatch(flag -> flag == 'i' || flag == 'c')) {
+      throw SqlException.unsupported("the regular expression option \"" + flags + "\"");
+    }
+    Regex regex = new Regex(source, flags.endsWith("i"));
+    Pattern pattern = COMPILED.getIfPresent(regex);
+    if (pattern == null) {
+      pattern = compile(regex);
+      COMPILED.put(regex, pattern);
+    }
+    return pattern.matcher(text);
+  }
+
+  private static Pattern compile(Regex regex) {
+    // Counted repeats are expanded, so nested ones multiply the size of the compiled program.
+    double repeats =
+        GROUP_REPEAT
+            .matcher(regex.source())
+            .results()
+            .mapToDouble(repeat -> Math.max(1, Integer.parseInt(repeat.group(1))))
+            .reduce(regex.source().length(), (product, count) -> product * count);
+    if (regex.source().length() > MAX_PATTERN_LENGTH || repeats > MAX_REPEAT_PRODUCT) {
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION,
+          "invalid regular expression: regular expression is too complex");
+    }
+    String source =
+        ESCAPE
+            .matcher(regex.source())
+            .replaceAll(escape -> java.util.regex.Matcher.quoteReplacement(inRe2(escape.group())));
+    boolean lazy = Stream.of("*?", "+?", "??", "}?").anyMatch(source::contains);
+    try {
+      return Pattern.compile(
+          source,
+          Pattern.DOTALL
+              | (lazy ? 0 : Pattern.LONGEST_MATCH)
+              | (regex.ignoreCase() ? Pattern.CASE_INSENSITIVE : 0));
+    } catch (PatternSyntaxException e) {
+      throw new SqlException(
+          SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription());
+    }
+  }
+
+  private static String inRe2(String escape) {
+    if (UNSUPPORTED.matcher(escape).matches()) {
+      throw SqlException.unsupported(escape + " in a regular expression");
+    }
+    return switch (escape) {
+      case "\\y" -> "\\b";
+      case "\\Y" -> "\\B";
+      case "\\Z" -> "\\z";
+      default -> escape;
+    };
+  }
+
+  private static @Nullable String firstMatch(Arguments a, int group) {
+    Matcher match = matcher(a.text(0), a.text(1), "");
+    return match.find() ? match.group(Math.min(group, match.groupCount())) : null;
+  }
+
+  private static String replace(Arguments a, String flags) {
+    Matcher match = matcher(a.text(0), a.text(1), flags.replace("g", ""));
+    StringBuilder out = new StringBuilder();
+    int copied = 0;
+    for (boolean more = true; more && match.find(); more = flags.contains("g")) {
+      appendReplacement(out.append(a.text(0), copied, match.start()), a.text(2), match);
+      copied = match.end();
+    }
+    return out.append(a.text(0), copied, a.text(0).length()).toString();
+  }
+
+  private static void appendReplacement(StringBuilder out, String replacement, Matcher match) {
+    for (int i = 0; i < replacement.length(); i++) {
+      int group =
+          (replacement.charAt(i) == '\\' && i + 1 < replacement.length())
+              ? "&123456789".indexOf(replacement.charAt(i + 1))
+              : -1;
+      if (group >= 0) {
+        out.append(
+            group > match.groupCount() ? "" : Objects.requireNonNullElse(match.group(group), ""));
+        i++;
+      } else {
+        out.append(replacement.charAt(i));
+        i += replacement.startsWith("\\\\", i) ? 1 : 0;
+      }
+      TextFunctions.checkLength(out.length());
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package io.anabranch.model.expr;
+
+import com.google.common.base.Strings;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.DateTimes;
+import java.time.LocalDateTime;
+import java.time.format.TextStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalField;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The templates of to_char, to_date and to_timestamp, such as {@code YYYY-MM-DD HH24:MI}. */
+final class TimeTemplate {
+  private static final int NAME_WIDTH = 9;
+
+  /** The patterns that stand for numbers. A longer name comes before its own prefix. */
+  private enum Digits {
+    YYYY(ChronoField.YEAR_OF_ERA, 4),
+    IYYY(IsoFields.WEEK_BASED_YEAR, 4),
+    YY(ChronoField.YEAR_OF_ERA, 2),
+    MM(ChronoField.MONTH_OF_YEAR, 2),
+    DDD(ChronoField.DAY_OF_YEAR, 3),
+    DD(ChronoField.DAY_OF_MONTH, 2),
+    HH24(ChronoField.HOUR_OF_DAY, 2),
+    HH12(ChronoField.CLOCK_HOUR_OF_AMPM, 2),
+    HH(ChronoField.CLOCK_HOUR_OF_AMPM, 2),
+    MI(ChronoField.MINUTE_OF_HOUR, 2),
+    SS(ChronoField.SECOND_OF_MINUTE, 2),
+    MS(ChronoField.MILLI_OF_SECOND, 3),
+    US(ChronoField.MICRO_OF_SECOND, 6),
+    IW(IsoFields.WEEK_OF_WEEK_BASED_YEAR, 2),
+    WW(ChronoField.ALIGNED_WEEK_OF_YEAR, 2),
+    ID(ChronoField.DAY_OF_WEEK, 1),
+    Q(IsoFields.QUARTER_OF_YEAR, 1);
+
+    @SuppressWarnings("ImmutableEnumChecker") // The JDK's fields are immutable.
+    private final TemporalField field;
+
+    private final int width;
+
+    Digits(TemporalField field, int width) {
+      this.field = field;
+      this.width = width;
+    }
+  }
+
+  private static final Pattern ITEM =
+      Pattern.compile(
+          "\"(?<quoted>[^\"]*)\"|(?<bare>FM)?(?:(?<digits>"
+              + Arrays.stream(Digits.values()).map(Digits::name).collect(Collectors.joining("|"))
+              + ")(?!(?<=SS)SS)|(?<name>MONTH|MON|DAY|DY|AM|PM))|(?<other>(?!T[^HMZ]|T$)[a-z]+)|.",
+          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  private static final Pattern NUMBER = Pattern.compile("\\s*\\d{1,9}");
+
+  private TimeTemplate() {}
+
+  static String format(String template, LocalDateTime time) {
+    return ITEM.matcher(template).replaceAll(item -> Matcher.quoteReplacement(format(item, time)));
+  }
+
+  private static String format(MatchResult item, LocalDateTime time) {
+    boolean bare = item.group("bare") != null;
+    if (item.group("digits") != null) {
+      Digits digits = digits(item);
+      String number =
+          Integer.toString(
+              digits == Digits.YY ? time.get(digits.field) % 100 : time.get(digits.field));
+      return (bare && digits != Digits.MS && digits != Digits.US)
+          ? number
+          : Strings.padStart(number, digits.width, '0');
+    }
+    String pattern = item.group("name");
+    if (pattern == null) {
+      return literal(item);
+    }
+    String name =
+        switch (pattern.toUpperCase(Locale.ROOT)) {
+          case "MONTH", "MON" -> time.getMonth().getDisplayName(TextStyle.FULL, Locale.US);
+          case "DAY", "DY" -> time.getDayOfWeek().getDisplayName(TextStyle.FULL, Locale.US);
+          default -> time.getHour() < 12 ? "Am" : "Pm";
+        };
+    boolean full = pattern.equalsIgnoreCase("MONTH") || pattern.equalsIgnoreCase("DAY");
+    name =
+        full
+            ? Strings.padEnd(name, bare ? 0 : NAME_WIDTH, ' ')
+            : name.substring(0, Math.min(3, name.length()));
+    return Character.isUpperCase(pattern.charAt(1))
+        ? name.toUpperCase(Locale.ROOT)
+        : Character.isUpperCase(pattern.charAt(0)) ? name : name.toLowerCase(Locale.ROOT);
+  }
+
+  private static Digits digits(MatchResult item) {
+    return Digits.valueOf(item.group("digits").toUpperCase(Locale.ROOT));
+  }
+
+  /**
+   * Unquoted letters may be a pattern that PostgreSQL knows, so they are refused and not copied.
+   */
+  private static String literal(MatchResult item) {
+    if (item.group("other") != null) {
+      throw unsupported(item);
+    }
+    return Objects.requireNonNullElse(item.group("quoted"), item.group());
+  }
+
+  /** Reads a timestamp by a template of numbers and separators. */
+  static long parse(String template, String text) {
+    Map<Digits, Integer> fields = new EnumMap<>(Digits.class);
+    List<MatchResult> items = ITEM.matcher(template).results().toList();
+    int at = 0;
+    for (int i = 0; i < items.size() && at < text.length(); i++) {
+      MatchResult item = items.get(i);
+      if (item.group("digits") == null && item.group("name") == null) {
+        for (int left = literal(item).length();
+            left > 0 && at < text.length() && !Character.isDigit(text.charAt(at));
+            left--) {
+          at++;
+        }
+        continue;
+      }
+      if (item.group("name") != null
+          || !EnumSet.of(Digits.YYYY, Digits.MM, Digits.DD, Digits.HH24, Digits.MI, Digits.SS)
+              .contains(digits(item))) {
+        throw unsupported(item);
+      }
+      boolean abutting = i + 1 < items.size() && items.get(i + 1).group("digits") != null;
+      Matcher number =
+          NUMBER
+              .matcher(text)
+              .region(
+                  at, abutting ? Math.min(at + digits(item).width, text.length()) : text.length());
+      if (!number.lookingAt()) {
+        throw new SqlException(
+            SqlState.INVALID_DATETIME_FORMAT,
+            "invalid value \"" + text.substring(at) + "\" for \"" + item.group() + "\"");
+      }
+      fields.put(digits(item), Integer.parseInt(number.group().strip()));
+      at = number.end();
+    }
+    long date =
+        DateTimes.date(
+            fields.getOrDefault(Digits.YYYY, 1),
+            !fields.containsKey(Digits.YYYY),
+            fields.getOrDefault(Digits.MM, 1),
+            fields.getOrDefault(Digits.DD, 1));
+    return DateTimes.timestamp(
+        date,
+        DateTimes.timeOfDay(
+            fields.getOrDefault(Digits.HH24, 0),
+            fields.getOrDefault(Digits.MI, 0),
+            fields.getOrDefault(Digits.SS, 0) * DateTimes.MICROS_PER_SECOND));
+  }
+
+  private static SqlException unsupported(MatchResult item) {
+    return SqlException.unsupported("the template pattern \"" + item.group() + "\"");
+  }
+}
