@@ -32,6 +32,7 @@
     <module>cli</module>
     <module>testkit</module>
     <module>system-tests</module>
+    <module>simulation</module>
   </modules>
 
   <properties>

@@ -37,6 +37,12 @@ final class Following {
     serial = Math.max(serial, message.serial());
     leaderCommit = Math.max(leaderCommit, message.commit());
     Position previous = message.previous();
+    if (message.oldest()
+        && previous.index() > log.last().index()
+        && replica.applier.reached(previous.index())) {
+      // Only the log lost these entries. The state has them, so no snapshot is needed.
+      log.startAfter(previous);
+    }
     // What was trimmed was committed, so it matches.
     boolean matches = previous.index() < log.terms().baseIndex() || log.terms().contains(previous);
     beyondLog = !matches && message.oldest();

@@ -108,7 +108,7 @@ final class SnapshotLender {
             (checkpoint, failure) -> {
               if (failure == null
                   && checkpoint.index() >= replica.log.terms().baseIndex()
-                  && checkpoint.index() <= replica.commitIndex()) {
+                  && checkpoint.index() <= replica.log.last().index()) {
                 lease.offer.complete(
                     new Offer(replica.log.terms().at(checkpoint.index()), checkpoint.manifest()));
               } else {

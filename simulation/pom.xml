@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.anabranch</groupId>
+    <artifactId>anabranch</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>anabranch-simulation</artifactId>
+  <description>Runs the real protocol classes under faults, deterministically, from a seed</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-raft</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Tasks are continuations. Files go to memory, where a sync costs nothing. -->
+          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.vm=ALL-UNNAMED -Djava.io.tmpdir=/dev/shm -XX:+UseParallelGC -Xmx4g</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,171 @@
+package io.anabranch.simulation;
+
+import io.anabranch.net.Call;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Envelope;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Message;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.net.Request;
+import io.anabranch.net.ServingTransport;
+import io.anabranch.net.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+
+/**
+ * Carries encoded traffic between processes, through the real routing and credential checks. Like a
+ * connection, a lane keeps its order, and ends with the process at its far end.
+ */
+public final class SimulatedNetwork {
+  private static final Duration FASTEST = Duration.ofNanos(20_000);
+  private static final Duration SLOWEST = Duration.ofMillis(3);
+
+  private record Link(NodeId from, NodeId to, Lane lane) {}
+
+  /** A cut either loses what crosses it, or delivers it all when it heals, as TCP would. */
+  private record Cut(BiPredicate<NodeId, NodeId> fromTo, long healsAt, boolean loses) {}
+
+  private final World world;
+  private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
+  private final Map<Link, Long> busyUntil = new HashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+  private double lossChance;
+
+  public SimulatedNetwork(World world) {
+    this.world = world;
+  }
+
+  public Transport join(SimulatedProcess process, NodeId id, NodeKind kind) {
+    var endpoint = new Endpoint(process, new Peer(id, kind));
+    endpoints.put(id, endpoint);
+    return endpoint;
+  }
+
+  public void cut(BiPredicate<NodeId, NodeId> fromTo, Duration length) {
+    var cut = new Cut(fromTo, world.nanos() + length.toNanos(), world.chance(0.5));
+    cuts.add(cut);
+    world.after(length, () -> cuts.remove(cut));
+  }
+
+  public void loseWithChance(double chance) {
+    lossChance = chance;
+  }
+
+  private void carry(Endpoint from, Endpoint to, Lane lane, Object content, Runnable arrival) {
+    if (!from.process.alive() || world.chance(lossChance)) {
+      return;
+    }
+    long leaves = world.nanos();
+    for (Cut cut : cuts) {
+      if (cut.fromTo().test(from.self(), to.self())) {
+        if (cut.loses()) {
+          return;
+        }
+        leaves = Math.max(leaves, cut.healsAt());
+      }
+    }
+    long arrives =
+        busyUntil.merge(
+            new Link(from.self(), to.self(), lane),
+            leaves + world.between(FASTEST, SLOWEST).toNanos(),
+            Math::max);
+    world.at(
+        arrives,
+        () ->
+            to.process.run(() -> {
+              world.trace(() -> "<- " + from.self() + " " + content);
+              arrival.run();
+            }));
+  }
+
+  private final class Endpoint extends ServingTransport {
+    final SimulatedProcess process;
+    final Peer peer;
+
+    Endpoint(SimulatedProcess process, Peer peer) {
+      this.process = process;
+      this.peer = peer;
+    }
+
+    @Override
+    public NodeId self() {
+      return peer.id();
+    }
+
+    @Override
+    public <R> CompletableFuture<R> call(
+        NodeId to, int group, Request<R> request, Duration timeout) {
+      var future =
+          Call.start(
+              group,
+              request,
+              (envelope, call) -> {
+                Endpoint target = endpoints.get(to);
+                if (target == null || !target.process.alive()) {
+                  failAfter(
+                      world.between(FASTEST, SLOWEST),
+                      call,
+                      new CallException.NotDelivered(to + " is unreachable"));
+                  return;
+                }
+                failAfter(
+                    timeout,
+                    call,
+                    new CallException.OutcomeUnknown(to + " did not answer in time"));
+                target.process.onCrash(() -> {
+                  // A killed process resets its connections. A machine that lost power does not.
+                  if (world.chance(0.8)) {
+                    failAfter(
+                        SLOWEST,
+                        call,
+                        new CallException.OutcomeUnknown("the connection to " + to + " broke"));
+                  }
+                });
+                carry(
+                    this,
+                    target,
+                    request.lane(),
+                    request,
+                    () ->
+                        target.services.answer(
+                            peer,
+                            envelope,
+                            reply ->
+                                carry(
+                                    target,
+                                    this,
+                                    request.lane(),
+                                    request.getClass(),
+                                    () -> call.complete(reply))));
+              });
+      future.whenComplete((answer, failure) ->
+          world.trace(() ->
+              request.getClass().getSimpleName()
+                  + " to "
+                  + to
+                  + " gave "
+                  + (failure == null ? answer : failure)));
+      return future;
+    }
+
+    private void failAfter(Duration delay, Call<?> call, CallException failure) {
+      world.after(delay, () -> process.run(() -> call.fail(failure)));
+    }
+
+    @Override
+    public void send(NodeId to, int group, Message message) {
+      Endpoint target = endpoints.get(to);
+      if (target != null) {
+        var envelope = Envelope.of(group, message);
+        carry(this, target, message.lane(), message, () -> target.services.deliver(peer, envelope));
+      }
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package io.anabranch.simulation;
+
+import com.google.common.base.Throwables;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node: a scheduler in virtual time, which can be paused and crashed. */
+public final class SimulatedProcess implements Scheduler {
+  private static final long EPOCH_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+  private static final Duration QUICK = Duration.ofNanos(2_000);
+  private static final Duration SLOW = Duration.ofMillis(2);
+  private static final Duration STALL = Duration.ofMillis(600);
+
+  /** Unwinds code whose process has just crashed under it. */
+  static final class Crashed extends Error {
+    Crashed() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final World world;
+  private final String name;
+  private final long clockSkewNanos;
+  private final List<Runnable> heldByPause = new ArrayList<>();
+  private final List<Runnable> onCrash = new ArrayList<>();
+  private Consumer<String> failpoints = _ -> {};
+  private @Nullable Fiber fiber;
+  private double stallChance;
+  private boolean alive = true;
+  private int pauses;
+
+  public SimulatedProcess(World world, String name) {
+    this.world = world;
+    this.name = name;
+    clockSkewNanos = world.random().nextLong(Duration.ofSeconds(5).toNanos());
+  }
+
+  public boolean alive() {
+    return alive;
+  }
+
+  /**
+   * Nothing of the process runs again. Called from within it, the current task has no more effect.
+   */
+  public void crash() {
+    if (alive) {
+      alive = false;
+      world.trace(() -> name + " ends");
+      onCrash.forEach(Runnable::run);
+    }
+  }
+
+  public void onCrash(Runnable action) {
+    onCrash.add(action);
+  }
+
+  /** Sets what hears of each failpoint that this process reaches. */
+  public void onFailpoint(Consumer<String> listener) {
+    failpoints = listener;
+  }
+
+  void reach(String failpoint) {
+    if (alive) {
+      failpoints.accept(failpoint);
+    }
+  }
+
+  public void pause(Duration length) {
+    pauses++;
+    world.after(
+        length,
+        () -> {
+          pauses--;
+          var held = List.copyOf(heldByPause);
+          heldByPause.clear();
+          held.forEach(this::run);
+        });
+  }
+
+  /** Sets how often one loop or task stands still for long, as on a slow disk. */
+  public void stallWithChance(double chance) {
+    stallChance = chance;
+  }
+
+  /** Runs a task as this process: now, when its pause ends, or never if it has crashed. */
+  void run(Runnable task) {
+    if (alive && pauses > 0) {
+      heldByPause.add(task);
+    } else if (alive) {
+      world.running = this;
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        if (alive) {
+          world.fail(e);
+        }
+      } finally {
+        world.running = null;
+      }
+    }
+  }
+
+  private long soon() {
+    return world.nanos() + world.between(QUICK, world.chance(stallChance) ? STALL : SLOW).toNanos();
+  }
+
+  private void runAt(long nanos, Runnable task) {
+    if (alive) {
+      world.at(nanos, () -> run(task));
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return world.nanos() + clockSkewNanos;
+  }
+
+  @Override
+  public long epochMillis() {
+    return EPOCH_MILLIS + Duration.ofNanos(nanos()).toMillis();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return world.random();
+  }
+
+  @Override
+  public Loop loop(String loopName) {
+    return new SimulatedLoop();
+  }
+
+  @Override
+  public <T> CompletableFuture<T> spawn(String taskName, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, body -> resumeSoon(new Fiber(body)));
+  }
+
+  private void resumeSoon(Fiber next) {
+    runAt(
+        soon(),
+        () -> {
+          fiber = next;
+          try {
+            next.resume();
+          } finally {
+            fiber = null;
+          }
+        });
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offload(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, body -> runAt(soon(), body));
+  }
+
+  @Override
+  public <T> T await(CompletableFuture<T> future) {
+    if (!future.isDone()) {
+      Fiber waiting = fiber;
+      if (waiting == null) {
+        var blocked = new AssertionError(name + " waits outside a spawned task");
+        world.fail(blocked);
+        throw blocked;
+      }
+      future.whenComplete((_, _) -> resumeSoon(waiting));
+      Fiber.suspend();
+    }
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(Futures.cause(e));
+      throw e;
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> after(Duration delay) {
+    var due = new CompletableFuture<Void>();
+    runAt(soon() + Math.max(0, delay.toNanos()), () -> due.complete(null));
+    return due;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  private final class SimulatedLoop implements Loop {
+    private long busyUntil;
+    private boolean closed;
+
+    @Override
+    public void execute(Runnable task) {
+      if (!closed) {
+        busyUntil = Math.max(busyUntil, soon());
+        runAt(busyUntil, task);
+      }
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      var cancelled = new AtomicBoolean();
+      runAt(
+          world.nanos() + Math.max(0, delay.toNanos()),
+          () -> {
+            if (!cancelled.get()) {
+              execute(() -> {
+                if (!cancelled.get() && !closed) {
+                  task.run();
+                }
+              });
+            }
+          });
+      return () -> cancelled.set(true);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.anabranch.simulation.raft;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Transport;
+import io.anabranch.raft.Raft;
+import io.anabranch.raft.RaftConfig;
+import io.anabranch.raft.RaftException;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.StateMachine;
+import io.anabranch.raft.log.Disk;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import io.anabranch.simulation.raft.History.State;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A state machine for one life of a member, which also plays the member's clients. */
+final class HashMachine implements StateMachine<Long> {
+  private final World world;
+  private final History history;
+  private final Member member;
+  private final SimulatedProcess process;
+  private final Loop loop;
+  private RaftGroup<Long> group;
+  private State state;
+  private long term;
+  private long failedTerm;
+  private boolean stalled;
+
+  HashMachine(World world, History history, Member member, SimulatedProcess process) {
+    this.world = world;
+    this.history = history;
+    this.member = member;
+    this.process = process;
+    loop = process.loop("machine");
+    state = member.durable;
+  }
+
+  void open(RaftConfig config, Transport transport, Disk disk) throws IOException {
+    group = new Raft<>(config, transport, process, loop, this, disk);
+    act();
+  }
+
+  RaftGroup<Long> group() {
+    return group;
+  }
+
+  State state() {
+    return state;
+  }
+
+  private void act() {
+    loop.schedule(world.between(Duration.ofMillis(1), Duration.ofMillis(150)), this::act);
+    if (term != 0 && world.chance(0.3)) {
+      read();
+    } else if (term != 0 && member.writing) {
+      write();
+    }
+    if (world.chance(0.01)) {
+      flush();
+    }
+  }
+
+  private void write() {
+    long id = history.nextId();
+    long inTerm = term;
+    var command = new byte[Long.BYTES + world.random().nextInt(world.chance(0.05) ? 2000 : 40)];
+    world.random().nextBytes(command);
+    ByteBuffer.wrap(command).putLong(id);
+    group
+        .propose(inTerm, Bytes.wrap(command))
+        .whenComplete((count, failure) -> {
+          if (!process.alive()) {
+            return;
+          }
+          if (failure == null) {
+            world.check(
+                failedTerm != inTerm, "after one proposal fails, the term's later ones do", id);
+            history.acknowledge(inTerm, id, count);
+            return;
+          }
+          failedTerm = inTerm;
+          world.check(
+              term != inTerm, "a leader hears that it stopped before its proposals fail", id);
+          if (((RaftException) failure).surelyNotCommitted()) {
+            world.count("refused write");
+            history.refuse(id);
+          }
+        });
+  }
+
+  private void read() {
+    long acknowledged = history.acknowledged();
+    group.readBarrier(term).thenRun(() -> history.read(acknowledged, state));
+  }
+
+  void stall(Duration length) {
+    stalled = true;
+    loop.schedule(
+        length,
+        () -> {
+          stalled = false;
+          group.resume();
+        });
+  }
+
+  @Override
+  public long appliedIndex() {
+    return state.applied();
+  }
+
+  @Override
+  public List<Long> apply(List<Command> commands) {
+    var results = new ArrayList<Long>();
+    for (Command command : commands) {
+      if (stalled && world.chance(0.8)) {
+        break;
+      }
+      state =
+          new State(
+              command.index(), state.count() + 1, 31 * state.hash() + command.data().hashCode());
+      history.applied(member.id, ByteBuffer.wrap(command.data().array()).getLong(), state);
+      results.add(state.count());
+    }
+    return results;
+  }
+
+  @Override
+  public void startLeading(long newTerm) {
+    world.check(term == 0, "leading starts and stops in turn", member.id);
+    term = newTerm;
+    history.leads(member.id, newTerm, state);
+  }
+
+  @Override
+  public void stopLeading() {
+    world.check(term != 0, "leading starts and stops in turn", member.id);
+    term = 0;
+  }
+
+  @Override
+  public long durableIndex() {
+    return member.durable.applied();
+  }
+
+  @Override
+  public void flush() {
+    member.durable = state;
+  }
+
+  @Override
+  public long checkpoint(Path folder) {
+    try {
+      Files.write(
+          Files.createDirectory(folder).resolve("state"), Wire.encode(State.class, state).array());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return state.applied();
+  }
+
+  @Override
+  public CompletableFuture<Void> install(Path folder) {
+    return process.offload(() -> {
+      try {
+        world.count("snapshot");
+        State installed =
+            Wire.decode(State.class, Bytes.wrap(Files.readAllBytes(folder.resolve("state"))));
+        world.check(
+            installed.count() >= state.count(),
+            "a snapshot is at least as new as the state",
+            installed,
+            state);
+        state = installed;
+        flush();
+        return null;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+}

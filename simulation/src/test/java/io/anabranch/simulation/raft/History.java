@@ -1,0 +1,98 @@
+package io.anabranch.simulation.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.simulation.World;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** What the replicas of one group have applied and told their clients, checked as it happens. */
+final class History {
+  /** A state machine's whole state: a hash of its commands. */
+  record State(long applied, long count, long hash) {
+    static final State EMPTY = new State(0, 0, 0);
+  }
+
+  private final World world;
+  private final Map<Long, State> byCount = new HashMap<>();
+  private final Map<Long, NodeId> leaders = new HashMap<>();
+  private final Map<Long, Long> committedAt = new HashMap<>();
+  private final Set<Long> refused = new HashSet<>();
+  private long lastId;
+  private long acknowledged;
+
+  History(World world) {
+    this.world = world;
+  }
+
+  long nextId() {
+    return ++lastId;
+  }
+
+  /** Returns how many commands any replica has applied. */
+  long length() {
+    return byCount.size();
+  }
+
+  /** Returns the length of the longest history that a client has been shown. */
+  long acknowledged() {
+    return acknowledged;
+  }
+
+  void applied(NodeId node, long id, State state) {
+    State first = byCount.computeIfAbsent(state.count(), _ -> state);
+    world.check(first.equals(state), "replicas apply the same commands", node, first, state);
+    world.check(
+        committedAt.computeIfAbsent(id, _ -> state.count()) == state.count(),
+        "a command applies once",
+        id);
+    world.check(!refused.contains(id), "a refused command never applies", id);
+  }
+
+  void leads(NodeId node, long term, State state) {
+    world.count("leader");
+    world.check(leaders.putIfAbsent(term, node) == null, "a term has one leader", term, node);
+    world.check(
+        state.count()
+            >= acknowledgedBefore.headMap(term).values().stream()
+                .mapToLong(count -> count)
+                .max()
+                .orElse(0),
+        "a new leader has applied what earlier leaders acknowledged",
+        node,
+        term,
+        state);
+  }
+
+  private final NavigableMap<Long, Long> acknowledgedBefore = new TreeMap<>();
+
+  void acknowledge(long term, long id, long count) {
+    world.count("write");
+    world.check(
+        Objects.equals(committedAt.get(id), count),
+        "a proposer gets its own command's result",
+        id,
+        count);
+    acknowledged = Math.max(acknowledged, count);
+    acknowledgedBefore.merge(term, count, Math::max);
+  }
+
+  void refuse(long id) {
+    refused.add(id);
+    world.check(!committedAt.containsKey(id), "a refused command never applies", id);
+  }
+
+  void read(long acknowledgedAtStart, State seen) {
+    world.count("read");
+    world.check(
+        seen.count() >= acknowledgedAtStart,
+        "a read sees all that was acknowledged before it",
+        acknowledgedAtStart,
+        seen);
+    acknowledged = Math.max(acknowledged, seen.count());
+  }
+}

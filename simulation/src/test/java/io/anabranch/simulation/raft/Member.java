@@ -1,0 +1,145 @@
+package io.anabranch.simulation.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.raft.RaftConfig;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.simulation.SimulatedDisk;
+import io.anabranch.simulation.SimulatedNetwork;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import io.anabranch.simulation.raft.History.State;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One machine of a group: what outlives its processes. */
+final class Member {
+  private record Image(SimulatedDisk disk, State state) {}
+
+  final NodeId id;
+  private final World world;
+  private final SimulatedNetwork network;
+  private final History history;
+  private final RaftConfig config;
+  private final List<Image> images = new ArrayList<>();
+  private long wholeAtLength;
+  private int lives;
+  SimulatedDisk disk;
+  SimulatedProcess process;
+  HashMachine machine;
+  State durable = State.EMPTY;
+  boolean writing = true;
+
+  /** What happens to the disk between this life and the next. */
+  Runnable whileDown = () -> {};
+
+  Member(World world, SimulatedNetwork network, History history, RaftConfig config) {
+    this.world = world;
+    this.network = network;
+    this.history = history;
+    this.config = config;
+    id = config.self();
+    disk = new SimulatedDisk(world);
+    images.add(new Image(disk.image(), durable));
+  }
+
+  void start() {
+    whileDown.run();
+    whileDown = () -> {};
+    disk.fillFor(Duration.ZERO);
+    process = new SimulatedProcess(world, id + "." + lives++);
+    process.stallWithChance(writing ? world.pick(List.of(0.0, 0.001, 0.01)) : 0);
+    process.onCrash(() ->
+        world.after(world.between(Duration.ofMillis(1), Duration.ofSeconds(3)), this::restart));
+    machine = new HashMachine(world, history, this, process);
+    try {
+      machine.open(
+          config, network.join(process, id, NodeKind.PRODUCTION_SHARD), disk.mount(process));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void restart() {
+    if (world.chance(0.7)) {
+      disk.losePower();
+    }
+    if (world.chance(0.5)) {
+      takeImage();
+    }
+    start();
+  }
+
+  void stopCleanly() {
+    SimulatedProcess stopping = process;
+    RaftGroup<Long> group = machine.group();
+    stopping
+        .spawn(
+            "stop",
+            () -> {
+              group.close();
+              world.count("clean stop");
+              stopping.crash();
+              return true;
+            })
+        .exceptionally(failure -> {
+          world.fail(failure);
+          return false;
+        });
+  }
+
+  void takeImage() {
+    images.add(new Image(disk.image(), durable));
+  }
+
+  /** Goes down, and comes back with an earlier disk, of which the first is empty. */
+  void rollBack() {
+    lose(() -> {
+      Image image = world.pick(images);
+      world.count(image == images.getFirst() ? "empty disk" : "old disk");
+      disk = image.disk().image();
+      durable = image.state();
+    });
+  }
+
+  /** Goes down, and comes back with a damaged log. It keeps running on the damage for a while. */
+  void rot() {
+    disk.rot();
+    world.count("damaged disk");
+    whileDown = this::markLoss;
+    wholeAtLength = Long.MAX_VALUE;
+    SimulatedProcess rotting = process;
+    world.after(world.between(Duration.ofMillis(1), Duration.ofSeconds(3)), rotting::crash);
+  }
+
+  private void lose(Runnable loss) {
+    wholeAtLength = Long.MAX_VALUE;
+    whileDown =
+        () -> {
+          loss.run();
+          markLoss();
+        };
+    if (world.chance(0.3)) {
+      stopCleanly();
+    } else {
+      process.crash();
+    }
+  }
+
+  private void markLoss() {
+    wholeAtLength = history.length() + 1;
+  }
+
+  /** Returns whether it has made up for its last loss, by applying a command that came after it. */
+  boolean whole() {
+    if (process.alive()
+        && machine.state().count() >= wholeAtLength
+        && machine.group().status().caughtUp()) {
+      wholeAtLength = 0;
+    }
+    return wholeAtLength == 0;
+  }
+}

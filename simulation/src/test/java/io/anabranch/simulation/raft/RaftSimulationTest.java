@@ -1,0 +1,177 @@
+package io.anabranch.simulation.raft;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftConfig;
+import io.anabranch.raft.RaftStatus;
+import io.anabranch.raft.RaftTuning;
+import io.anabranch.simulation.Seeds;
+import io.anabranch.simulation.SimulatedNetwork;
+import io.anabranch.simulation.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One Raft group under every fault that it promises to survive, and then left to recover. */
+class RaftSimulationTest {
+  @Test
+  void keepsEveryAcknowledgedCommandAndRecovers() {
+    Seeds.run(
+        2000,
+        world -> world.run(Duration.ofMinutes(5), new Scenario(world)::play),
+        "snapshot",
+        "old disk",
+        "empty disk",
+        "damaged disk",
+        "torn write",
+        "write to a full disk",
+        "clean stop",
+        "refused write",
+        "read");
+  }
+
+  private static final class Scenario {
+    private final World world;
+    private final SimulatedNetwork network;
+    private final History history;
+    private final List<Member> members;
+
+    Scenario(World world) {
+      this.world = world;
+      network = new SimulatedNetwork(world);
+      history = new History(world);
+      var ids =
+          IntStream.range(0, world.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5)))
+              .mapToObj(i -> new NodeId("n" + i))
+              .toList();
+      var tuning =
+          new RaftTuning(
+              world.pick(List.of(64, 256)),
+              world.pick(List.of(512, 2048)),
+              world.pick(List.of(0L, 4096L)),
+              world.pick(List.of(512L, 8192L)));
+      NodeId preferred = world.chance(0.5) ? world.pick(ids) : null;
+      members =
+          ids.stream()
+              .map(id ->
+                  new Member(
+                      world,
+                      network,
+                      history,
+                      new RaftConfig(
+                          world.folder().resolve(id.name()), 0, id, ids, preferred, tuning)))
+              .toList();
+    }
+
+    void play(Scheduler director) {
+      members.forEach(Member::start);
+      network.loseWithChance(world.pick(List.of(0.0, 0.0, 0.01, 0.1)));
+      // Each run has its own mix, because one kind of fault can hide what another would show.
+      var faults = new ArrayList<Consumer<Member>>(List.of(member -> member.process.crash()));
+      allFaults().stream().filter(_ -> world.chance(0.6)).forEach(faults::add);
+      Duration calm = world.pick(List.of(Duration.ofMillis(800), Duration.ofSeconds(3)));
+      while (world.nanos() < Duration.ofSeconds(25).toNanos()) {
+        director.sleep(world.between(Duration.ofMillis(10), calm));
+        Member victim = victim();
+        if (victim.process.alive()) {
+          world.pick(faults).accept(victim);
+        }
+      }
+      recover(director);
+    }
+
+    private Member victim() {
+      var leaders =
+          members.stream()
+              .filter(member -> member.machine.group().status().role() == RaftStatus.Role.LEADER)
+              .toList();
+      return world.pick(!leaders.isEmpty() && world.chance(0.4) ? leaders : members);
+    }
+
+    private List<Consumer<Member>> allFaults() {
+      return List.of(
+          member -> member.disk.crashWhileSyncing(),
+          _ -> members.forEach(member -> member.process.crash()),
+          Member::stopCleanly,
+          Member::takeImage,
+          member -> ifOthersAreWhole(member, member::rollBack),
+          member -> ifOthersAreWhole(member, member::rollBack),
+          member -> ifOthersAreWhole(member, member::rot),
+          member -> ifOthersAreWhole(member, () -> refetch(member)),
+          member -> member.disk.fillFor(length()),
+          member -> member.process.pause(length()),
+          member -> member.machine.stall(length()),
+          member -> member.machine.group().handOver(),
+          member ->
+              network.cut((from, to) -> from.equals(member.id) != to.equals(member.id), length()),
+          member -> network.cut((from, _) -> from.equals(member.id), length()),
+          member -> network.cut((_, to) -> to.equals(member.id), length()),
+          _ -> split(),
+          _ -> split());
+    }
+
+    private void refetch(Member member) {
+      if (members.stream().allMatch(other -> other.machine.group().status().caughtUp())) {
+        member.machine.group().refetch("a fault");
+      }
+    }
+
+    private void split() {
+      var side = members.stream().map(member -> member.id).filter(_ -> world.chance(0.4)).toList();
+      var other =
+          members.stream()
+              .map(member -> member.id)
+              .filter(id -> !side.contains(id) && world.chance(0.7))
+              .toList();
+      boolean oneWay = world.chance(0.3);
+      network.cut(
+          (from, to) ->
+              (side.contains(from) && other.contains(to))
+                  || (!oneWay && side.contains(to) && other.contains(from)),
+          length());
+    }
+
+    /** No protocol survives the loss of a majority's data. */
+    private void ifOthersAreWhole(Member member, Runnable loss) {
+      if (members.stream().filter(other -> other == member || !other.whole()).count()
+          <= members.size() / 2) {
+        loss.run();
+      }
+    }
+
+    private Duration length() {
+      return world.between(Duration.ofMillis(50), Duration.ofSeconds(4));
+    }
+
+    private void recover(Scheduler director) {
+      network.loseWithChance(0);
+      director.sleep(Duration.ofSeconds(5));
+      long before = history.acknowledged();
+      within(director, "a healed group takes writes", () -> history.acknowledged() > before);
+      members.forEach(member -> member.writing = false);
+      within(
+          director,
+          "every replica catches up",
+          () ->
+              members.stream()
+                  .allMatch(member ->
+                      member.machine.group().status().caughtUp()
+                          && member.machine.state().count() == history.length()));
+    }
+
+    private void within(Scheduler director, String promise, BooleanSupplier kept) {
+      long deadline = world.nanos() + Duration.ofSeconds(40).toNanos();
+      while (!kept.getAsBoolean() && world.nanos() < deadline) {
+        director.sleep(Duration.ofMillis(100));
+      }
+      world.check(
+          kept.getAsBoolean(),
+          promise,
+          members.stream().map(member -> member.machine.group().status()).toList());
+    }
+  }
+}
