@@ -17,6 +17,7 @@ final class Following {
   private long reported;
   private long leaderCommit;
   private boolean beyondLog;
+  private int silentTicks;
 
   Following(Replica replica, NodeId leader) {
     this.replica = replica;
@@ -33,7 +34,16 @@ final class Following {
     return leaderCommit;
   }
 
+  void tick() {
+    silentTicks++;
+  }
+
+  boolean leaderIsAlive() {
+    return silentTicks < Ticks.ALIVE;
+  }
+
   void append(Append message) {
+    silentTicks = 0;
     serial = Math.max(serial, message.serial());
     leaderCommit = Math.max(leaderCommit, message.commit());
     Position previous = message.previous();

@@ -39,7 +39,7 @@ final class Replica {
   private @Nullable Election election;
   private long commitIndex;
   private long ticks;
-  private int silentTicks;
+  private int electionTicks;
   private int patience;
   private boolean retiring;
   private boolean withdrawn;
@@ -107,7 +107,7 @@ final class Replica {
 
   /** Returns the leader that this replica follows, if it has been heard from lately. */
   @Nullable NodeId liveLeader() {
-    return following != null && silentTicks < Ticks.ALIVE ? following.leader : null;
+    return following != null && following.leaderIsAlive() ? following.leader : null;
   }
 
   /** Any thread. */
@@ -258,7 +258,7 @@ final class Replica {
   }
 
   private void resetTimer() {
-    silentTicks = 0;
+    electionTicks = 0;
     patience = Ticks.ELECTION_MIN + scheduler.random().nextInt(Ticks.ELECTION_SPREAD);
   }
 
@@ -278,8 +278,11 @@ final class Replica {
       return;
     }
     strand.schedule(Ticks.LENGTH, this::tick);
+    if (following != null) {
+      following.tick();
+    }
     if (leadership == null) {
-      if (++silentTicks >= patience + (fitness() == Fitness.READY ? 0 : Ticks.UNFIT_DELAY)) {
+      if (++electionTicks >= patience + (fitness() == Fitness.READY ? 0 : Ticks.UNFIT_DELAY)) {
         stand(false);
       }
     } else if (!leadership.tick()) {

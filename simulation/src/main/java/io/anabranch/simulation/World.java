@@ -130,6 +130,7 @@ public final class World {
 
   /** Counts something that runs are meant to reach, so that a suite can insist that they did. */
   public void count(String what) {
+    trace(() -> what);
     counts.merge(what, 1L, Long::sum);
   }
 

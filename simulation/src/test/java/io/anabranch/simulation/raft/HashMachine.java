@@ -181,6 +181,7 @@ final class HashMachine implements StateMachine<Long> {
             installed,
             state);
         state = installed;
+        member.needsInstall = false;
         flush();
         return null;
       } catch (IOException e) {

@@ -32,6 +32,7 @@ final class Member {
   HashMachine machine;
   State durable = State.EMPTY;
   boolean writing = true;
+  boolean needsInstall;
 
   /** What happens to the disk between this life and the next. */
   Runnable whileDown = () -> {};
@@ -47,6 +48,7 @@ final class Member {
   }
 
   void start() {
+    needsInstall = false;
     whileDown.run();
     whileDown = () -> {};
     disk.fillFor(Duration.ZERO);
@@ -99,7 +101,7 @@ final class Member {
   void rollBack() {
     lose(() -> {
       Image image = world.pick(images);
-      world.count(image == images.getFirst() ? "empty disk" : "old disk");
+      world.count(image.equals(images.getFirst()) ? "empty disk" : "old disk");
       disk = image.disk().image();
       durable = image.state();
     });
@@ -113,6 +115,14 @@ final class Member {
     wholeAtLength = Long.MAX_VALUE;
     SimulatedProcess rotting = process;
     world.after(world.between(Duration.ofMillis(1), Duration.ofSeconds(3)), rotting::crash);
+  }
+
+  /** Gives up its state, which is as much a loss as an old disk until a snapshot has arrived. */
+  void refetch() {
+    world.count("refetch");
+    machine.group().refetch("a fault");
+
+    needsInstall = true;
   }
 
   private void lose(Runnable loss) {
@@ -140,6 +150,6 @@ final class Member {
         && machine.group().status().caughtUp()) {
       wholeAtLength = 0;
     }
-    return wholeAtLength == 0;
+    return wholeAtLength == 0 && !needsInstall;
   }
 }

@@ -101,7 +101,7 @@ class RaftSimulationTest {
           member -> ifOthersAreWhole(member, member::rollBack),
           member -> ifOthersAreWhole(member, member::rollBack),
           member -> ifOthersAreWhole(member, member::rot),
-          member -> ifOthersAreWhole(member, () -> refetch(member)),
+          member -> ifOthersAreWhole(member, member::refetch),
           member -> member.disk.fillFor(length()),
           member -> member.process.pause(length()),
           member -> member.machine.stall(length()),
@@ -112,12 +112,6 @@ class RaftSimulationTest {
           member -> network.cut((_, to) -> to.equals(member.id), length()),
           _ -> split(),
           _ -> split());
-    }
-
-    private void refetch(Member member) {
-      if (members.stream().allMatch(other -> other.machine.group().status().caughtUp())) {
-        member.machine.group().refetch("a fault");
-      }
     }
 
     private void split() {
