@@ -51,6 +51,12 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Links a consistent copy into a new folder and returns its applied index. Blocks. */
   long checkpoint(Path folder);
 
+  /**
+   * Like {@link #checkpoint}, but only for {@link #openDonor}: the change log and unfinished trees
+   * are left out. Returns those of the meta keys that the copy has, with their values. Blocks.
+   */
+  Map<Bytes, Bytes> export(Path folder, List<Bytes> metaKeys);
+
   /** Opens a copy of another store's checkpoint, to take trees from. Blocks. */
   Donor openDonor(Path folder);
 
@@ -73,6 +79,10 @@ public interface Store extends StoreReader, AutoCloseable {
 
   void discardStaged();
 
+  /** Closes without flushing, which leaves what a crash would. Any thread. */
+  void abandon();
+
+  /** Flushes and closes. Readers that are still open fail from then on. Blocks. Any thread. */
   @Override
   void close();
 }

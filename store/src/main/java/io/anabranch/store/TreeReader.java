@@ -22,6 +22,9 @@ public interface TreeReader {
   /** Returns the number of misfits, in constant time. */
   long misfitCount();
 
+  /** Returns whether the source row with this key is a misfit. */
+  boolean isMisfit(Bytes sourceKey);
+
   /** Gives each misfit to the visitor until it returns false. */
   void misfits(Predicate<TreeMisfit> visitor);
 

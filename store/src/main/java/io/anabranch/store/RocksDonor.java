@@ -1,0 +1,118 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Folders;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Tuning;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.rocks.Writes;
+import io.anabranch.store.tree.Shape;
+import io.anabranch.store.tree.Spaces;
+import io.anabranch.store.tree.Staging;
+import io.anabranch.store.tree.Tally;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Another store's checkpoint, opened through a private copy so that the folder itself never
+ * changes.
+ */
+final class RocksDonor implements Store.Donor {
+  private final Rocks target;
+  private final Staging staging;
+  private final Path scratch;
+  private final Rocks rocks;
+
+  RocksDonor(Rocks target, Staging staging, Tuning tuning, Path checkpoint, Path scratch) {
+    this.target = target;
+    this.staging = staging;
+    this.scratch = scratch;
+    Path copy = Folders.create(scratch.resolve("copy"));
+    for (Path file : Folders.list(checkpoint)) {
+      Path to = copy.resolve(file.getFileName());
+      // RocksDB never changes an SST file, but may append to the others.
+      Failures.call(() ->
+          file.toString().endsWith(".sst") ? Files.createLink(to, file) : Files.copy(file, to));
+    }
+    if (!Files.exists(copy.resolve("CURRENT"))) {
+      throw Failures.damaged(checkpoint + " is not a checkpoint");
+    }
+    rocks = new Rocks(copy, tuning, Rocks.Use.COPY);
+  }
+
+  /**
+   * Removes the change log and unfinished builds from a checkpoint, and returns those of the meta
+   * keys that it has.
+   */
+  static Map<Bytes, Bytes> prune(Path checkpoint, Tuning tuning, List<Bytes> metaKeys) {
+    Map<Bytes, Bytes> meta = new HashMap<>();
+    try (Rocks copy = new Rocks(checkpoint, tuning, Rocks.Use.COPY);
+        View view = copy.view()) {
+      for (Bytes key : metaKeys) {
+        Bytes value = view.get(Space.META, key);
+        if (value != null) {
+          meta.put(key, value);
+        }
+      }
+      Set<Long> unused = copy.families().settled();
+      unused.remove(Space.RECORDS_FAMILY);
+      Shape.read(view).treeSpaces().forEach(space -> unused.remove(space.family()));
+      unused.forEach(copy.families()::drop);
+    }
+    Stream.of("LOCK", "LOG").map(checkpoint::resolve).forEach(Folders::delete);
+    return meta;
+  }
+
+  @Override
+  public @Nullable Bytes meta(Bytes key) {
+    return rocks.get(Space.META, key);
+  }
+
+  @Override
+  public void stage(Map<TreeId, TreeId> trees) {
+    Map<Long, Long> families = new HashMap<>();
+    try (View view = rocks.view();
+        Writes writes = new Writes(target)) {
+      Shape shape = Shape.read(view);
+      Map<TreeId, Spaces> staged = new HashMap<>();
+      trees.forEach((theirs, ours) ->
+          staged.put(
+              ours,
+              shape
+                  .complete(theirs)
+                  .map(space -> {
+                    Space moved =
+                        new Space(
+                            families.computeIfAbsent(space.family(), this::importFamily),
+                            space.slot());
+                    Tally.read(view, space).write(writes, moved);
+                    return moved;
+                  })));
+      Failpoints.reach("store.imported");
+      staging.add(target, writes, staged);
+    } finally {
+      families.values().forEach(target.families()::settle);
+    }
+  }
+
+  private long importFamily(long family) {
+    return rocks.families().isEmpty(family)
+        ? target.families().create()
+        : target.families().importFrom(rocks, family, scratch.resolve("export"));
+  }
+
+  @Override
+  public void close() {
+    rocks.close();
+    Folders.delete(scratch);
+  }
+}

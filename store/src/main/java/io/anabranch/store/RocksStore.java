@@ -1,0 +1,251 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.store.build.Builder;
+import io.anabranch.store.rocks.Folders;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.tree.Header;
+import io.anabranch.store.tree.Ledger;
+import io.anabranch.store.tree.Reading;
+import io.anabranch.store.tree.Tree;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The store on RocksDB: it wires the ledger, the builder and the sweeper together. */
+final class RocksStore implements Store, Ledger.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+  private static final long LOG_BYTES_WORTH_SWEEPING = 64 << 20;
+
+  private final Storage storage;
+  private final Path folder;
+  private final Path donors;
+  private final Rocks rocks;
+  private final Ledger ledger;
+  private final Builder builder;
+  private final Sweeper sweeper;
+  private final AtomicLong donorCount = new AtomicLong();
+  private final AtomicLong unflushedBytes = new AtomicLong();
+  private final AtomicBoolean flushing = new AtomicBoolean();
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private long sweptLogBytes;
+
+  RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
+    Loop loop = new StoreLoop(shardLoop, rocks);
+    this.storage = storage;
+    this.rocks = rocks;
+    this.folder = folder;
+    donors = folder.resolve("donors");
+    Folders.delete(donors);
+    Path builds = Folders.create(folder.resolve("builds"));
+    ledger = new Ledger(rocks, this);
+    builder =
+        new Builder(
+            rocks, ledger, loop, storage.workers(), storage.tuning(), builds, this::requestSweep);
+    sweeper = new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds);
+    Set<String> needed = builder.neededFolders();
+    Folders.list(builds).stream()
+        .filter(build -> !needed.contains(build.getFileName().toString()))
+        .forEach(Folders::delete);
+    loop.execute(() -> {
+      ledger.retry(List.of());
+      sweeper.request();
+    });
+  }
+
+  private void requestSweep() {
+    sweeper.request();
+  }
+
+  @Override
+  public void written(long bytes) {
+    if (unflushedBytes.addAndGet(bytes) > storage.writeBufferShare()
+        && flushing.compareAndSet(false, true)) {
+      CompletableFuture.runAsync(this::flush, storage.workers().chores())
+          .whenComplete((_, failure) -> {
+            flushing.set(false);
+            if (failure != null && !closed.get()) {
+              LOG.error("Could not flush {}", folder, Futures.cause(failure));
+            }
+          });
+    }
+    long trimmed = ledger.header().log().trimmedBytes();
+    if (trimmed - sweptLogBytes > LOG_BYTES_WORTH_SWEEPING) {
+      sweptLogBytes = trimmed;
+      sweeper.request();
+    }
+  }
+
+  @Override
+  public void reshaped(boolean leftGarbage) {
+    builder.reconcile();
+    if (leftGarbage) {
+      sweeper.request();
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return ledger.header().appliedIndex();
+  }
+
+  @Override
+  public long durableIndex() {
+    return Header.decode(rocks.getDurable(Space.HEADER, Bytes.EMPTY)).appliedIndex();
+  }
+
+  @Override
+  public void flush() {
+    unflushedBytes.set(0);
+    rocks.families().flush();
+  }
+
+  @Override
+  public Batch batch() {
+    return ledger.begin();
+  }
+
+  @Override
+  public Snapshot snapshot() {
+    return Reading.snapshot(rocks, ledger.shape());
+  }
+
+  @Override
+  public Forest forest() {
+    return ledger.shape().forest();
+  }
+
+  @Override
+  public TreeReader tree(TreeId tree, @Nullable FreezeId at) {
+    return latest().tree(tree, at);
+  }
+
+  @Override
+  public @Nullable Bytes meta(Bytes key) {
+    return latest().meta(key);
+  }
+
+  @Override
+  public RowCursor scanMeta(KeyRange range) {
+    return latest().scanMeta(range);
+  }
+
+  private StoreReader latest() {
+    return Reading.latest(rocks, ledger.shape());
+  }
+
+  @Override
+  public BuildProgress progress(TreeId tree) {
+    return builder.progress(tree);
+  }
+
+  @Override
+  public void onProgress(Runnable listener) {
+    builder.onProgress(listener);
+  }
+
+  @Override
+  public void reportPressure(double ratio) {
+    builder.reportPressure(ratio);
+  }
+
+  @Override
+  public long diskBytes(TreeId id) {
+    Tree tree = ledger.shape().tree(id);
+    return tree == null || tree.spaces() == null
+        ? 0
+        : tree.spaces().all().stream().mapToLong(space -> rocks.size(space, KeyRange.ALL)).sum();
+  }
+
+  @Override
+  public long freeDiskBytes() {
+    return Folders.freeBytes(folder);
+  }
+
+  @Override
+  public LogExtent logExtent() {
+    return ledger.header().log().extent();
+  }
+
+  @Override
+  public List<Bytes> readLog(long from, int maxBytes) {
+    return ledger.header().log().read(rocks, from, maxBytes);
+  }
+
+  @Override
+  public long trimPoint(long maxBytes, long oldestEpochMillis) {
+    return ledger.header().log().trimPoint(rocks, maxBytes, oldestEpochMillis);
+  }
+
+  @Override
+  public long checkpoint(Path target) {
+    rocks.checkpoint(target);
+    return Header.decode(Rocks.peek(target, storage.tuning(), Space.HEADER, Bytes.EMPTY))
+        .appliedIndex();
+  }
+
+  @Override
+  public Map<Bytes, Bytes> export(Path target, List<Bytes> metaKeys) {
+    rocks.checkpoint(target);
+    return RocksDonor.prune(target, storage.tuning(), metaKeys);
+  }
+
+  @Override
+  public Donor openDonor(Path checkpoint) {
+    return new RocksDonor(
+        rocks,
+        ledger.staging(),
+        storage.tuning(),
+        checkpoint,
+        donors.resolve(Long.toString(donorCount.incrementAndGet())));
+  }
+
+  @Override
+  public Set<TreeId> staged() {
+    return ledger.staging().trees().keySet();
+  }
+
+  @Override
+  public void discardStaged() {
+    ledger.discardStaged();
+    sweeper.request();
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (!closed.get()) {
+        builder.stop();
+        flush();
+      }
+    } catch (StoreException e) {
+      LOG.warn("Could not flush {}; the Raft log will replay what is lost", folder, e);
+    } finally {
+      abandon();
+    }
+  }
+
+  @Override
+  public void abandon() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    builder.stop();
+
+    rocks.close();
+    ledger.close();
+    storage.closed(this);
+  }
+}

@@ -1,0 +1,145 @@
+package io.anabranch.store;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.store.build.Builder;
+import io.anabranch.store.build.Workers;
+import io.anabranch.store.rocks.Folders;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.tree.Header;
+import io.anabranch.store.tree.Ledger;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees the disk of everything that the shape no longer uses: dropped trees, ended freezes, trimmed
+ * log, and what a crash left behind. It finds them by elimination, so no list of garbage can go
+ * wrong.
+ */
+final class Sweeper {
+  private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
+
+  /** Lets requests gather, and keeps the work away from the swap that caused it. */
+  private static final Duration DELAY = Duration.ofSeconds(1);
+
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
+  private final Rocks rocks;
+  private final Ledger ledger;
+  private final Builder builder;
+  private final Loop loop;
+  private final Workers workers;
+  private final Path builds;
+  private boolean busy;
+  private boolean wanted;
+
+  Sweeper(Rocks rocks, Ledger ledger, Builder builder, Loop loop, Workers workers, Path builds) {
+    this.rocks = rocks;
+    this.ledger = ledger;
+    this.builder = builder;
+    this.loop = loop;
+    this.workers = workers;
+    this.builds = builds;
+  }
+
+  /** What was in use at one moment. Whatever was not can never be used again. */
+  private record Census(
+      Set<Long> families, Set<Space> used, Header header, Set<String> folders, List<View> views) {}
+
+  /** For the loop. */
+  void request() {
+    wanted = true;
+    if (!busy) {
+      busy = true;
+      loop.schedule(DELAY, this::start);
+    }
+  }
+
+  private void start() {
+
+    wanted = false;
+    // Families first: one that settles after this line is left for the next sweep.
+    Set<Long> families = rocks.families().settled();
+    Set<Space> used = ledger.shape().usedSpaces();
+    ledger.staging().trees().values().forEach(spaces -> used.addAll(spaces.all()));
+    Census census =
+        new Census(families, used, ledger.header(), builder.neededFolders(), rocks.openViews());
+    workers
+        .scheduler()
+        .spawn("sweep", () -> sweep(census))
+        .whenCompleteAsync((_, failure) -> ended(failure), loop);
+  }
+
+  private void ended(@Nullable Throwable failure) {
+    busy = false;
+
+    if (failure != null) {
+      LOG.warn("Could not free unused disk", Futures.cause(failure));
+      loop.schedule(RETRY_DELAY, this::request);
+    } else if (wanted) {
+      request();
+    }
+  }
+
+  private boolean sweep(Census census) {
+    // A restart must not come back to a shape that uses what is deleted.
+    workers.runChore(rocks.families()::flush);
+    workers.runChore(() ->
+        rocks.call(_ -> {
+          deleteFolders(census);
+          return true;
+        }));
+    while (!census.views().stream().allMatch(View::isClosed)) {
+      workers.scheduler().sleep(POLL);
+    }
+    Failpoints.reach("store.sweep");
+    workers.runChore(() -> {
+      rocks.deleteFiles(Space.LOG, census.header().log().trimmed());
+      census.families().stream()
+          .filter(family -> family != Space.LOG_FAMILY)
+          .forEach(family -> sweepFamily(census, family));
+    });
+    return true;
+  }
+
+  private void deleteFolders(Census census) {
+    for (Path folder : Folders.list(builds)) {
+      String name = folder.getFileName().toString();
+      if (!census.folders().contains(name) && Long.parseLong(name) < census.header().nextSlot()) {
+        Folders.delete(folder);
+      }
+    }
+  }
+
+  private void sweepFamily(Census census, long family) {
+    TreeSet<Long> used =
+        census.used().stream()
+            .filter(space -> space.family() == family)
+            .map(Space::slot)
+            .collect(Collectors.toCollection(TreeSet::new));
+    boolean shared = family <= Space.SHARED_FAMILY;
+    if (used.isEmpty() && !shared) {
+      rocks.families().drop(family);
+      return;
+    }
+    used.add(shared ? census.header().nextSlot() : Long.MAX_VALUE);
+    long from = shared ? Space.FIRST_FREE_SLOT : 0;
+    for (long slot : used) {
+      if (from < slot) {
+        rocks.deleteSlots(family, from, slot);
+      }
+      from = slot + 1;
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.anabranch.store.build;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.store.BuildProgress;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Tuning;
+import io.anabranch.store.tree.Build;
+import io.anabranch.store.tree.Ledger;
+import io.anabranch.store.tree.Tree;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one job running for each build that the store's shape holds. For the loop. */
+public final class Builder {
+  private static final Logger LOG = LoggerFactory.getLogger(Builder.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+  private static final int MARKS_PER_RANGE = 16;
+
+  private final Rocks rocks;
+  private final Ledger ledger;
+  private final Loop loop;
+  private final Workers workers;
+  private final Tuning tuning;
+  private final Path folder;
+  private final Pace pace;
+  private final Runnable onEnd;
+  private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
+  private final Map<TreeId, BuildProgress> outcomes = new HashMap<>();
+  private volatile Runnable listener = () -> {};
+  private volatile boolean stopped;
+
+  /**
+   * Makes a builder that works below a folder, and calls back whenever a job has ended and may have
+   * left garbage.
+   */
+  public Builder(
+      Rocks rocks,
+      Ledger ledger,
+      Loop loop,
+      Workers workers,
+      Tuning tuning,
+      Path folder,
+      Runnable onEnd) {
+    this.rocks = rocks;
+    this.ledger = ledger;
+    this.loop = loop;
+    this.workers = workers;
+    this.tuning = tuning;
+    this.folder = folder;
+    this.onEnd = onEnd;
+    pace = new Pace(workers.scheduler());
+  }
+
+  public void onProgress(Runnable listener) {
+    this.listener = listener;
+  }
+
+  public void reportPressure(double ratio) {
+    pace.report(ratio);
+  }
+
+  /** Returns the names of the folders that a job, or a restart, may still need. */
+  public Set<String> neededFolders() {
+    return Stream.concat(jobs.keySet().stream(), ledger.shape().builds().stream().map(Build::id))
+        .map(String::valueOf)
+        .collect(Collectors.toSet());
+  }
+
+  /** Starts and cancels jobs to match the shape. */
+  public void reconcile() {
+    Set<Long> wanted = ledger.shape().builds().stream().map(Build::id).collect(Collectors.toSet());
+    jobs.forEach((id, job) -> {
+      if (!wanted.contains(id)) {
+        job.cancel();
+      }
+    });
+    ledger.shape().builds().stream()
+        .filter(build -> !jobs.containsKey(build.id()))
+        .forEach(this::start);
+    outcomes.keySet().removeIf(id -> ledger.shape().tree(id) == null);
+  }
+
+  private void start(Build build) {
+    Workshop workshop =
+        new Workshop(
+            folder.resolve(Long.toString(build.id())),
+            tuning,
+            workers.sortBytes(),
+            workers.leastRangeBytes() / MARKS_PER_RANGE);
+    Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), build);
+    jobs.put(build.id(), job);
+    build.members().forEach(member -> outcomes.remove(member.id()));
+    workers
+        .scheduler()
+        .spawn("build", () -> job.run(() -> listener.run()))
+        .whenCompleteAsync((built, failure) -> ended(job, built, failure), loop);
+  }
+
+  private void ended(Job job, Build built, @Nullable Throwable failure) {
+    if (stopped) {
+      return;
+    }
+    if (ledger.shape().builds().stream().anyMatch(build -> build.id() == job.build().id())) {
+      if (failure == null) {
+        complete(job, built);
+      } else {
+        fail(job, Futures.cause(failure));
+      }
+      loop.execute(() -> {
+        if (!stopped) {
+          listener.run();
+        }
+      });
+    }
+    jobs.remove(job.build().id());
+    onEnd.run();
+  }
+
+  private void complete(Job job, Build built) {
+    BuildProgress last = job.progress();
+    built
+        .members()
+        .forEach(member ->
+            outcomes.put(
+                member.id(),
+                new BuildProgress(
+                    BuildProgress.Phase.COMPLETE,
+                    last.rowsTotal(),
+                    last.rowsTotal(),
+                    last.bytesDone(),
+                    null)));
+    ledger.complete(built);
+  }
+
+  private void fail(Job job, Throwable failure) {
+    List<TreeId> members = job.build().members().stream().map(Build.Member::id).toList();
+    LOG.error(
+        "The build of {} failed, and starts again in {} s",
+        members,
+        RETRY_DELAY.toSeconds(),
+        failure);
+    BuildProgress last = job.progress();
+    String reason = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    members.forEach(id ->
+        outcomes.put(
+            id,
+            new BuildProgress(
+                BuildProgress.Phase.FAILED,
+                last.rowsDone(),
+                last.rowsTotal(),
+                last.bytesDone(),
+                reason)));
+    ledger.abandon(job.build());
+    loop.schedule(
+        RETRY_DELAY,
+        () -> {
+          if (!stopped) {
+            ledger.retry(members);
+            listener.run();
+          }
+        });
+  }
+
+  public BuildProgress progress(TreeId id) {
+    Tree tree = ledger.shape().tree(id);
+    BuildProgress outcome = outcomes.get(id);
+    if (tree != null && tree.spaces() != null) {
+      return outcome != null && outcome.failure() == null
+          ? outcome
+          : new BuildProgress(BuildProgress.Phase.COMPLETE, 0, 0, 0, null);
+    }
+    if (outcome != null && outcome.failure() != null) {
+      return outcome;
+    }
+    for (Build build : ledger.shape().builds()) {
+      Job job = jobs.get(build.id());
+      if (job != null && build.members().stream().anyMatch(member -> member.id().equals(id))) {
+        return job.progress();
+      }
+    }
+    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, 0, 0, null);
+  }
+
+  /** Stops every job where it is. Any thread. */
+  public void stop() {
+    stopped = true;
+    jobs.values().forEach(Job::cancel);
+  }
+}

@@ -1,0 +1,190 @@
+package io.anabranch.store.build;
+
+import com.google.common.collect.Lists;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Folders;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.tree.Build;
+import io.anabranch.store.tree.Spaces;
+import io.anabranch.store.tree.Tally;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Makes a build's members, as of its start, as SST files, and puts them in a column family of their
+ * own.
+ */
+final class BulkLoad {
+  /** RocksDB stops all writes while it takes files in. */
+  private static final int FILES_PER_INGEST = 16;
+
+  /** How the work is divided. It is recorded, so that a restart finds the same tasks. */
+  record Plan(List<KeyRange> ranges, long rangeBytes) {}
+
+  private final Rocks rocks;
+  private final Build build;
+  private final Workshop workshop;
+  private final Crew crew;
+  private final Meter meter;
+
+  BulkLoad(Rocks rocks, Build build, Workshop workshop, Crew crew, Meter meter) {
+    this.rocks = rocks;
+    this.build = build;
+    this.workshop = workshop;
+    this.crew = crew;
+    this.meter = meter;
+  }
+
+  /**
+   * Returns files that do not overlap. Rows precede their children, so candidates are judged in
+   * member order.
+   */
+  Product write() {
+    Plan plan = crew.run(() -> workshop.once("plan", Plan.class, this::plan));
+    Product scanned =
+        Product.sum(
+            crew.runAll(plan.ranges().size(), i -> scan("scan." + i, plan.ranges().get(i))));
+    Verifier.requireEqual("the rows that were scanned", build.input().tally(), scanned.consumed());
+    Failpoints.reach("build.scanned");
+    Merger merger = new Merger(workshop, crew, plan.rangeBytes(), build.members().size());
+    Product made = scanned;
+    for (int i = 0; i < build.members().size(); i++) {
+      Build.Member member = build.members().get(i);
+      Output candidates = new Output(i, Output.Kind.CANDIDATES);
+      Product judged =
+          merger.merge(
+              "judge-" + i,
+              candidates,
+              made.files(candidates),
+              Set.of(),
+              task -> new Pipeline(build, task).judge(member));
+      Verifier.requireEqual(
+          "the sorted entries of " + member.id(), made.tally(candidates), judged.consumed());
+      made = Product.sum(List.of(made, judged));
+    }
+    List<SortedFile> files = new ArrayList<>();
+    for (Output output : made.files().stream().map(SortedFile::output).distinct().toList()) {
+      if (output.kind() != Output.Kind.CANDIDATES) {
+        files.addAll(merger.untangle(output, made.files(output)));
+      }
+    }
+    return new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
+  }
+
+  private Plan plan() {
+    Space source = build.input().live();
+    try (View view = crew.view()) {
+      long sourceBytes = rocks.size(source, KeyRange.ALL);
+      Folders.create(workshop.folder());
+      workshop.requireRoom(
+          (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));
+      long rangeBytes = Ranges.targetBytes(sourceBytes, crew.workers());
+      return new Plan(
+          Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes))), rangeBytes);
+    }
+  }
+
+  /** Guesses a member's size against the source's. Room is checked again before each file. */
+  private static double diskShare(Build.Member member) {
+    return switch (member.definition()) {
+      case TreeDef.Rows rows -> Translator.keepsKey(rows.mapping()) ? 1.1 : 2.5;
+      case TreeDef.Entries _ -> 0.3;
+      case TreeDef.Rule _ -> 0;
+    };
+  }
+
+  /**
+   * Moves each cut back to the start of its leading column's value, unless that value fills a whole
+   * range.
+   */
+  private List<Bytes> aligned(View view, List<Bytes> cuts) {
+    LeadingColumn leading = new LeadingColumn(build.layout());
+    List<Bytes> aligned = new ArrayList<>();
+    Bytes previous = Bytes.EMPTY;
+    for (Bytes cut : cuts) {
+      Bytes key =
+          Ranges.firstKey(
+              view, build.input().live(), new KeyRange(cut, null), SpaceScan.Order.FORWARD);
+      Bytes start = key == null ? cut : leading.of(key);
+      aligned.add(start.compareTo(previous) > 0 && start.compareTo(cut) < 0 ? start : cut);
+      previous = cut;
+    }
+    return aligned;
+  }
+
+  private Product scan(String name, KeyRange range) {
+    Product product =
+        workshop.once(
+            name,
+            Product.class,
+            () -> {
+              try (View view = crew.view();
+                  Task task = new Task(workshop, name, build.members().size());
+                  Scan scan = build.input().scan(view, range, SpaceScan.Order.BULK)) {
+                return task.run(
+                    scan,
+                    new Pipeline(build, task).childrenOf(build.source(), build.layout()),
+                    crew.shift());
+              }
+            });
+    meter.add(product.consumed().count(), product.consumedBytes());
+    Failpoints.reach("build.range-done");
+    return product;
+  }
+
+  /**
+   * Ingests links to the files, which themselves stay until the family is durably part of the
+   * build.
+   */
+  void ingest(long family, List<SortedFile> files) {
+    for (List<SortedFile> group : Lists.partition(files, FILES_PER_INGEST)) {
+      crew.workers()
+          .runChore(() ->
+              rocks.call(_ -> {
+                crew.requireWanted();
+                rocks.families().ingest(family, group.stream().map(this::link).toList());
+                return true;
+              }));
+      Failpoints.reach("build.ingested");
+    }
+  }
+
+  private Path link(SortedFile file) {
+    Path link = workshop.file("link-" + file.name());
+    Folders.delete(link);
+    return Failures.call(() -> Files.createLink(link, workshop.file(file.name())));
+  }
+
+  /** Returns where the members are in the family, and adds the tallies of those spaces. */
+  Map<TreeId, Spaces> spaces(long family, Product product, Map<Space, Tally> tallies) {
+    Map<TreeId, Spaces> spaces = new HashMap<>();
+    for (int i = 0; i < build.members().size(); i++) {
+      Build.Member member = build.members().get(i);
+      Output.Kind entries =
+          member.definition() instanceof TreeDef.Entries ? Output.Kind.INDEX : Output.Kind.ROWS;
+      List<Space> three = new ArrayList<>();
+      for (Output.Kind kind : List.of(entries, Output.Kind.MISFITS, Output.Kind.CLAIMS)) {
+        Output output = new Output(i, kind);
+        three.add(new Space(family, output.slot()));
+        tallies.put(three.getLast(), product.tally(output));
+      }
+      spaces.put(member.id(), Spaces.allocate(member.definition(), three.iterator()::next));
+    }
+    return spaces;
+  }
+}

@@ -1,0 +1,135 @@
+package io.anabranch.store.build;
+
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.View;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the tasks of one build on the builder threads, paces them, and stops them all together. */
+final class Crew {
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final Rocks rocks;
+  private final Workers workers;
+  private final Pace pace;
+  private final AtomicReference<@Nullable RuntimeException> stop = new AtomicReference<>();
+
+  Crew(Rocks rocks, Workers workers, Pace pace) {
+    this.rocks = rocks;
+    this.workers = workers;
+    this.pace = pace;
+  }
+
+  Workers workers() {
+    return workers;
+  }
+
+  void cancel() {
+    stop.compareAndSet(null, new CancellationException("the build is no longer wanted"));
+  }
+
+  void requireWanted() {
+    RuntimeException reason = stop.get();
+    if (reason != null) {
+      throw reason;
+    }
+  }
+
+  /** Returns a view in which the build's spaces cannot be swept away. */
+  View view() {
+    View view = rocks.view();
+    // A build is stopped before its spaces are swept, and a sweep waits for the views opened before
+    // it.
+    if (stop.get() != null) {
+      view.close();
+      requireWanted();
+    }
+    return view;
+  }
+
+  <T> T run(Supplier<T> task) {
+    // Keeping the store open makes closing it wait until no task touches its folder.
+    return workers
+        .scheduler()
+        .await(
+            CompletableFuture.supplyAsync(
+                () ->
+                    rocks.call(_ -> {
+                      requireWanted();
+                      return task.get();
+                    }),
+                workers.builders()));
+  }
+
+  /** Runs numbered tasks. Each thread has one queued at a time, so that builds take turns. */
+  <T> List<T> runAll(int count, IntFunction<T> task) {
+    AtomicReferenceArray<T> results = new AtomicReferenceArray<>(count);
+    AtomicInteger next = new AtomicInteger();
+    List<CompletableFuture<Boolean>> lanes = new ArrayList<>();
+    for (int lane = 0; lane < Math.min(count, workers.threads()); lane++) {
+      lanes.add(
+          workers
+              .scheduler()
+              .spawn(
+                  "build-lane",
+                  () -> {
+                    try {
+                      for (int i = next.getAndIncrement(); i < count; i = next.getAndIncrement()) {
+                        int number = i;
+                        results.set(number, run(() -> task.apply(number)));
+                      }
+                    } catch (RuntimeException e) {
+                      stop.compareAndSet(null, e);
+                    }
+                    return true;
+                  }));
+    }
+    lanes.forEach(workers.scheduler()::await);
+    requireWanted();
+    return IntStream.range(0, count).mapToObj(results::get).toList();
+  }
+
+  Shift shift() {
+    return new Shift();
+  }
+
+  /** One task's account of its work. */
+  final class Shift {
+    private static final int BYTES_BETWEEN_RESTS = 128 << 10;
+    private long since = workers.scheduler().nanos();
+    private int bytes;
+
+    /**
+     * Counts the entry that a scan is at. Now and then it rests, or throws if the build was
+     * stopped.
+     */
+    void passed(Scan scan) {
+      bytes += scan.key().length() + scan.value().length();
+      if (bytes >= BYTES_BETWEEN_RESTS) {
+        rest();
+      }
+    }
+
+    private void rest() {
+      requireWanted();
+      long rest = Math.min(LONGEST_REST_NANOS, pace.restNanos(workers.scheduler().nanos() - since));
+      if (rest > 0) {
+        LockSupport.parkNanos(rest);
+      }
+      since = workers.scheduler().nanos();
+      bytes = 0;
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.anabranch.store.build;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.store.BuildProgress;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.tree.Build;
+import io.anabranch.store.tree.Ledger;
+import io.anabranch.store.tree.Spaces;
+import io.anabranch.store.tree.Tally;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one build from wherever it stands to its end. It is blocking code, and changes the store
+ * only through the loop.
+ */
+final class Job {
+  private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+  /** A commit waits for at most one slice. */
+  private static final int KEYS_PER_SLICE = 16;
+
+  private final Rocks rocks;
+  private final Ledger ledger;
+  private final Loop loop;
+  private final Workshop workshop;
+  private final Crew crew;
+  private final Scheduler scheduler;
+  private final Meter meter;
+  private final Build start;
+  private volatile CompletableFuture<?> awaited = new CompletableFuture<>();
+  private BuildProgress.Phase phase = BuildProgress.Phase.BUILDING;
+
+  Job(Rocks rocks, Ledger ledger, Loop loop, Workshop workshop, Crew crew, Build start) {
+    this.rocks = rocks;
+    this.ledger = ledger;
+    this.loop = loop;
+    this.workshop = workshop;
+    this.crew = crew;
+    this.start = start;
+    scheduler = crew.workers().scheduler();
+    meter = new Meter(start.input().tally().count());
+  }
+
+  Build build() {
+    return start;
+  }
+
+  /** For the loop. */
+  BuildProgress progress() {
+    return meter.report(phase);
+  }
+
+  void cancel() {
+    crew.cancel();
+    awaited.cancel(false);
+  }
+
+  /**
+   * Returns the build once it is verified. The listener runs on the loop when verification starts.
+   */
+  Build run(Runnable verifying) {
+    long began = scheduler.nanos();
+    Failpoints.reach("build.started");
+    Build build =
+        start.loaded()
+            ? start
+            : start.input().tally().count() <= crew.workers().smallRows() ? copy() : bulkLoad();
+    Failpoints.reach("build.loaded");
+    long loaded = scheduler.nanos();
+    if (build.live()) {
+      inSlices(from -> ledger.catchUp(build, from, KEYS_PER_SLICE));
+    }
+    Failpoints.reach("build.caught-up");
+    long caughtUp = scheduler.nanos();
+    onLoop(() -> {
+      phase = BuildProgress.Phase.VERIFYING;
+      verifying.run();
+      return true;
+    });
+    new Verifier(rocks, build, crew).verify();
+    Failpoints.reach("build.verified");
+    LOG.info(
+        "Built {} trees from {} rows of {}: {} ms to load, {} to catch up, {} to verify",
+        build.members().size(),
+        build.input().tally().count(),
+        build.source(),
+        millis(began, loaded),
+        millis(loaded, caughtUp),
+        millis(caughtUp, scheduler.nanos()));
+    return build;
+  }
+
+  private static long millis(long from, long to) {
+    return Duration.ofNanos(to - from).toMillis();
+  }
+
+  private Build copy() {
+    Build placed = onLoop(() -> ledger.place(start));
+    inSlices(from -> ledger.copy(placed, from, KEYS_PER_SLICE));
+    return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
+  }
+
+  private Build bulkLoad() {
+    // Finished ranges are of use after a crash only if the build that they belong to survives it.
+    crew.workers().runChore(rocks.families()::flush);
+    BulkLoad load = new BulkLoad(rocks, start, workshop, crew, meter);
+    Product product = load.write();
+    long family = crew.workers().chore(rocks.families()::create);
+    try {
+      load.ingest(family, product.files());
+      Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));
+      Map<TreeId, Spaces> spaces = load.spaces(family, product, tallies);
+      return onLoop(() -> ledger.load(start, spaces, tallies));
+    } finally {
+      rocks.families().settle(family);
+    }
+  }
+
+  private interface Slice {
+    @Nullable Bytes runFrom(Bytes key);
+  }
+
+  private void inSlices(Slice slice) {
+    for (Optional<Bytes> next = Optional.of(Bytes.EMPTY); next.isPresent(); ) {
+      Bytes from = next.get();
+      next = onLoop(() -> Optional.ofNullable(slice.runFrom(from)));
+    }
+  }
+
+  private <T> T onLoop(Supplier<T> task) {
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              crew.requireWanted();
+              return task.get();
+            },
+            loop);
+    // A loop that has closed drops its tasks, so cancelling must end this wait too.
+    awaited = result;
+    crew.requireWanted();
+    return scheduler.await(result);
+  }
+}

@@ -1,0 +1,154 @@
+package io.anabranch.store.build;
+
+import com.google.common.collect.Lists;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.Folders;
+import io.anabranch.store.rocks.Scan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Merges sorted files in parallel, by key range, with a bounded number open at once. */
+final class Merger {
+  private static final int MOST_RUNS = 64;
+
+  private final Workshop workshop;
+  private final Crew crew;
+  private final long pieceBytes;
+  private final int sortShares;
+
+  Merger(Workshop workshop, Crew crew, long pieceBytes, int sortShares) {
+    this.workshop = workshop;
+    this.crew = crew;
+    this.pieceBytes = pieceBytes;
+    this.sortShares = sortShares;
+  }
+
+  /**
+   * Returns files with the same entries, of which no two overlap. A file that overlaps none stays
+   * as it is.
+   */
+  List<SortedFile> untangle(Output output, List<SortedFile> files) {
+    List<SortedFile> result = new ArrayList<>();
+    List<SortedFile> tangled = new ArrayList<>();
+    Set<Bytes> cuts = new HashSet<>();
+    for (List<SortedFile> knot : knots(files)) {
+      (knot.size() == 1 ? result : tangled).addAll(knot);
+      if (knot.size() > 1) {
+        cuts.add(knot.getFirst().first());
+      }
+    }
+    result.addAll(
+        merge("merge-" + output.slot(), output, tangled, cuts, task -> task.file(output)).files());
+    return result;
+  }
+
+  /**
+   * Gives the entries of the files, in order within each task, to a sink made for that task.
+   * Deletes the files.
+   */
+  Product merge(
+      String name,
+      Output output,
+      List<SortedFile> files,
+      Set<Bytes> cuts,
+      Function<Task, Sink> sink) {
+    List<List<SortedFile>> runs = runs(files);
+    for (int pass = 0; runs.size() > MOST_RUNS; pass++) {
+      List<List<SortedFile>> longer = new ArrayList<>();
+      for (List<List<SortedFile>> group : Lists.partition(runs, MOST_RUNS)) {
+        longer.add(
+            mergeRuns(
+                    name + "-" + pass + "-" + longer.size(),
+                    group,
+                    Set.of(),
+                    task -> task.file(output))
+                .files());
+      }
+      runs = longer;
+    }
+    return mergeRuns(name, runs, cuts, sink);
+  }
+
+  private Product mergeRuns(
+      String name, List<List<SortedFile>> runs, Set<Bytes> cuts, Function<Task, Sink> sink) {
+    List<SortedFile> files = runs.stream().flatMap(List::stream).toList();
+    List<KeyRange> pieces = files.isEmpty() ? List.of() : pieces(files, cuts);
+    List<Product> products =
+        crew.runAll(
+            pieces.size(),
+            i ->
+                workshop.once(
+                    name + "." + i,
+                    Product.class,
+                    () -> {
+                      try (Task task = new Task(workshop, name + "." + i, sortShares);
+                          Scan scan = new MergeScan(workshop, runs, pieces.get(i))) {
+                        return task.run(scan, sink.apply(task), crew.shift());
+                      }
+                    }));
+    if (!files.isEmpty()) {
+      Failpoints.reach("build.merged");
+      crew.run(() -> {
+        files.forEach(file -> Folders.delete(workshop.file(file.name())));
+        return true;
+      });
+    }
+    return Product.sum(products);
+  }
+
+  private List<KeyRange> pieces(List<SortedFile> files, Set<Bytes> required) {
+    Set<Bytes> cuts = new TreeSet<>(required);
+    long gathered = 0;
+    for (SortedFile.Mark mark :
+        files.stream()
+            .flatMap(file -> file.marks().stream())
+            .sorted(Comparator.comparing(SortedFile.Mark::key))
+            .toList()) {
+      if (gathered >= pieceBytes) {
+        cuts.add(mark.key());
+        gathered = 0;
+      }
+      gathered += mark.bytes();
+    }
+    return Ranges.between(cuts).stream()
+        .filter(range -> files.stream().anyMatch(file -> file.overlaps(range)))
+        .toList();
+  }
+
+  /** Groups files so that each overlaps only others of its group. */
+  private static List<List<SortedFile>> knots(List<SortedFile> files) {
+    List<List<SortedFile>> knots = new ArrayList<>();
+    Bytes end = null;
+    for (SortedFile file : byFirstKey(files)) {
+      if (end == null || file.first().compareTo(end) > 0) {
+        knots.add(new ArrayList<>());
+      }
+      knots.getLast().add(file);
+      end = end == null || file.last().compareTo(end) > 0 ? file.last() : end;
+    }
+    return knots;
+  }
+
+  /** Chains files that follow each other into as few runs as possible. */
+  private static List<List<SortedFile>> runs(List<SortedFile> files) {
+    List<List<SortedFile>> runs = new ArrayList<>();
+    for (SortedFile file : byFirstKey(files)) {
+      runs.stream()
+          .filter(run -> run.getLast().last().compareTo(file.first()) < 0)
+          .findFirst()
+          .ifPresentOrElse(run -> run.add(file), () -> runs.add(new ArrayList<>(List.of(file))));
+    }
+    return runs;
+  }
+
+  private static List<SortedFile> byFirstKey(List<SortedFile> files) {
+    return files.stream().sorted(Comparator.comparing(SortedFile::first)).toList();
+  }
+}

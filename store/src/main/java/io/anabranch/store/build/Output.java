@@ -1,0 +1,34 @@
+package io.anabranch.store.build;
+
+import io.anabranch.store.rocks.Span;
+import java.nio.ByteBuffer;
+
+/**
+ * One stream of entries that a build makes for one of its members. Its slot is the same in every
+ * build, so that files can be written before the family that will hold them exists.
+ */
+record Output(int member, Kind kind) {
+  /** What the entries are. */
+  enum Kind {
+    ROWS,
+    INDEX,
+    MISFITS,
+    CLAIMS,
+    /**
+     * Entries that may collide, on their way to being sorted. The key is a unique value joined with
+     * a source key, and the value is that source key's length and then the row, if any.
+     */
+    CANDIDATES
+  }
+
+  long slot() {
+    return (long) member * Kind.values().length + kind.ordinal();
+  }
+
+  /** Returns how much of a key must stay in one task with the keys that share it. */
+  int groupLength(Span key, Span value) {
+    return kind == Kind.CANDIDATES
+        ? key.length() - ByteBuffer.wrap(value.array()).getInt(value.from())
+        : key.length();
+  }
+}

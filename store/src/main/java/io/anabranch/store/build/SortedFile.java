@@ -1,0 +1,24 @@
+package io.anabranch.store.build;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import java.util.List;
+
+/**
+ * A finished SST file in a build's folder.
+ *
+ * @param marks keys at which a merge may be split, starting with the first
+ */
+record SortedFile(Output output, String name, Bytes last, List<Mark> marks) {
+  /** A key, and the bytes from it to the next mark. */
+  record Mark(Bytes key, long bytes) {}
+
+  Bytes first() {
+    return marks.getFirst().key();
+  }
+
+  boolean overlaps(KeyRange range) {
+    return last.compareTo(range.from()) >= 0
+        && (range.to() == null || first().compareTo(range.to()) < 0);
+  }
+}

@@ -1,0 +1,79 @@
+package io.anabranch.store.build;
+
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.tree.Tally;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** One thread's pass over some entries, and the files that it writes. */
+final class Task implements AutoCloseable {
+  private final Workshop workshop;
+  private final String name;
+  private final int sortBytes;
+  private final Map<Output, FileSink> files = new LinkedHashMap<>();
+  private final Map<Output, Sorter> sorters = new LinkedHashMap<>();
+  private final Map<Output, Tally.Counter> counters = new HashMap<>();
+
+  /** Makes a task whose sort memory is divided among so many outputs. */
+  Task(Workshop workshop, String name, int shares) {
+    this.workshop = workshop;
+    this.name = name;
+    sortBytes = workshop.sortBytes() / shares;
+  }
+
+  /** Returns the sink of an output whose entries come in order. */
+  Sink ordered(Output output) {
+    return counted(output, file(output));
+  }
+
+  /** Returns the sink of an output whose entries come in any order. */
+  Sink sorted(Output output) {
+    return counted(output, sorter(output));
+  }
+
+  Sorter sorter(Output output) {
+    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), sortBytes));
+  }
+
+  /** Returns an output's file, for entries that were counted when they were first made. */
+  FileSink file(Output output) {
+    return files.computeIfAbsent(output, _ -> new FileSink(workshop, name, output));
+  }
+
+  private Sink counted(Output output, Sink sink) {
+    Tally.Counter counter = counters.computeIfAbsent(output, _ -> new Tally.Counter());
+    return (key, value) -> {
+      counter.add(key, value);
+      sink.add(key, value);
+    };
+  }
+
+  /** Gives every entry of a scan to a sink, and finishes the files. */
+  Product run(Scan scan, Sink sink, Crew.Shift shift) {
+    Tally.Counter consumed = new Tally.Counter();
+    long bytes = 0;
+    while (scan.next()) {
+      Span key = scan.key();
+      Span value = scan.value();
+      consumed.add(key, value);
+      bytes += key.length() + value.length();
+      sink.add(key, value);
+      shift.passed(scan);
+    }
+    sorters.values().forEach(Sorter::spill);
+    Map<Output, Tally> tallies = new HashMap<>();
+    counters.forEach((output, counter) -> tallies.put(output, counter.tally()));
+    return new Product(
+        files.values().stream().flatMap(file -> file.finish().stream()).toList(),
+        tallies,
+        consumed.tally(),
+        bytes);
+  }
+
+  @Override
+  public void close() {
+    files.values().forEach(FileSink::close);
+  }
+}

@@ -1,0 +1,38 @@
+package io.anabranch.store.build;
+
+import io.anabranch.base.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The threads and memory that a node lends to its stores' background work.
+ *
+ * @param builders runs scans and sorts, at the lowest priority
+ * @param chores runs calls that take RocksDB's locks, at normal priority, since the loop may wait
+ *     for those
+ * @param sortBytes the memory that each builder thread may sort in
+ * @param smallRows the most rows that are copied on the loop, where files would cost more than they
+ *     save
+ * @param leastRangeBytes the least that is worth a task and a file of its own
+ */
+public record Workers(
+    Scheduler scheduler,
+    Executor builders,
+    Executor chores,
+    int threads,
+    int sortBytes,
+    long smallRows,
+    long leastRangeBytes) {
+  /** Runs a chore and waits for it, from code that the scheduler spawned. */
+  public <T> T chore(Supplier<T> chore) {
+    return scheduler.await(CompletableFuture.supplyAsync(chore, chores));
+  }
+
+  public void runChore(Runnable chore) {
+    chore(() -> {
+      chore.run();
+      return true;
+    });
+  }
+}

@@ -1,0 +1,125 @@
+package io.anabranch.store.log;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.LogExtent;
+import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Writes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the change log, whose entries lie in {@link Space#LOG}. They are keyed by a sequence
+ * number that only rises, even if an emptied log restarts at a lower position, so trimmed entries
+ * can stay where they are until their whole file is deleted.
+ *
+ * @param trimmedBytes the bytes of all entries ever trimmed
+ * @param appendedBytes the bytes of all entries ever appended
+ */
+public record ChangeLog(
+    long first,
+    long last,
+    long firstSequence,
+    long trimmedBytes,
+    long appendedBytes,
+    long newestMillis) {
+  public static final ChangeLog EMPTY = new ChangeLog(1, 0, 0, 0, 0, 0);
+
+  /**
+   * A stored entry. Its time and running size never fall, so both limits are found by bisection.
+   */
+  record Stored(long epochMillis, long bytesThrough, Bytes entry) {}
+
+  public LogExtent extent() {
+    return new LogExtent(first, last, appendedBytes - trimmedBytes);
+  }
+
+  /** Returns the keys of the trimmed entries. */
+  public KeyRange trimmed() {
+    return new KeyRange(Bytes.EMPTY, Keys.of(firstSequence));
+  }
+
+  public ChangeLog append(Writes writes, long position, long epochMillis, Bytes entry) {
+    boolean empty = first > last;
+    if (!empty && position != last + 1) {
+      throw new IllegalArgumentException("position " + position + " does not follow " + last);
+    }
+    ChangeLog next =
+        new ChangeLog(
+            empty ? position : first,
+            position,
+            firstSequence,
+            trimmedBytes,
+            appendedBytes + entry.length(),
+            Math.max(newestMillis, epochMillis));
+    writes.set(
+        Space.LOG,
+        next.key(position),
+        Wire.encode(Stored.class, new Stored(next.newestMillis, next.appendedBytes, entry)));
+    return next;
+  }
+
+  public ChangeLog trim(Writes writes, long through) {
+    long end = Math.min(through, last);
+    if (end < first) {
+      return this;
+    }
+    long bytes = decode(writes.get(Space.LOG, key(end)), end).bytesThrough();
+    return new ChangeLog(
+        end + 1, last, firstSequence + end + 1 - first, bytes, appendedBytes, newestMillis);
+  }
+
+  /** Returns entries from a position on. It stops early at one that was trimmed during the read. */
+  public List<Bytes> read(Rocks rocks, long from, int maxBytes) {
+    List<Bytes> entries = new ArrayList<>();
+    long bytes = 0;
+    for (long position = from; position >= first && position <= last; position++) {
+      Bytes stored = rocks.get(Space.LOG, key(position));
+      if (stored == null) {
+        break;
+      }
+      Bytes entry = decode(stored, position).entry();
+      bytes += entry.length();
+      if (bytes > maxBytes && !entries.isEmpty()) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  /**
+   * Returns the last position that is too old or leaves too much after it, or first - 1 if none is.
+   */
+  public long trimPoint(Rocks rocks, long maxBytes, long oldestEpochMillis) {
+    long low = first;
+    long high = last + 1;
+    // Usually nothing needs trimming, which a first probe at the oldest entry shows.
+    for (long probe = low; low < high; probe = low + (high - low) / 2) {
+      Stored stored = decode(rocks.get(Space.LOG, key(probe)), probe);
+      long keptBytes = appendedBytes - stored.bytesThrough() + stored.entry().length();
+      if (keptBytes > maxBytes || stored.epochMillis() < oldestEpochMillis) {
+        low = probe + 1;
+      } else {
+        high = probe;
+      }
+    }
+    return low - 1;
+  }
+
+  private Bytes key(long position) {
+    return Keys.of(firstSequence + position - first);
+  }
+
+  private static Stored decode(@Nullable Bytes stored, long position) {
+    if (stored == null) {
+      throw Failures.damaged("the change log lacks position " + position);
+    }
+    return Wire.decode(Stored.class, stored);
+  }
+}

@@ -1,0 +1,144 @@
+package io.anabranch.store.rocks;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.rocksdb.*;
+
+/**
+ * The column families of one database, by number. Changing them blocks, so it is never for the
+ * loop.
+ */
+public final class Families {
+  private final Rocks rocks;
+  private final Tuning tuning;
+  private final Map<Long, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
+  private final Set<Long> reserved = ConcurrentHashMap.newKeySet();
+  private long next;
+
+  Families(Rocks rocks, Tuning tuning, Map<Long, ColumnFamilyHandle> opened) {
+    this.rocks = rocks;
+    this.tuning = tuning;
+    handles.putAll(opened);
+    next = Collections.max(opened.keySet()) + 1;
+  }
+
+  static byte[] name(long family) {
+    return family == Space.RECORDS_FAMILY
+        ? RocksDB.DEFAULT_COLUMN_FAMILY
+        : Long.toString(family).getBytes(StandardCharsets.UTF_8);
+  }
+
+  static long number(byte[] name) {
+    return Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)
+        ? Space.RECORDS_FAMILY
+        : Long.parseLong(new String(name, StandardCharsets.UTF_8));
+  }
+
+  ColumnFamilyHandle handle(long family) {
+    ColumnFamilyHandle handle = handles.get(family);
+    if (handle == null) {
+      throw Failures.damaged("column family " + family + " is missing");
+    }
+    return handle;
+  }
+
+  public boolean isEmpty(long family) {
+    return rocks.call(db -> db.getColumnFamilyMetaData(handle(family)).fileCount() == 0);
+  }
+
+  /** Returns the families that nobody is still filling. */
+  public Set<Long> settled() {
+    Set<Long> settled = new TreeSet<>(handles.keySet());
+    settled.removeAll(reserved);
+    return settled;
+  }
+
+  /** Creates an empty family, which is not {@link #settled} until {@link #settle}. */
+  public long create() {
+    return rocks.call(db -> add(db::createColumnFamily));
+  }
+
+  /** Like {@link #create}, with hard links to the files of another database's family. */
+  public long importFrom(Rocks donor, long family, Path scratch) {
+    return donor.call(source -> {
+      try (Checkpoint checkpoint = Checkpoint.create(source);
+          var files =
+              checkpoint.exportColumnFamily(donor.families().handle(family), scratch.toString());
+          var options = new ImportColumnFamilyOptions().setMoveFiles(true)) {
+        return rocks.call(
+            db -> add(descriptor -> db.createColumnFamilyWithImport(descriptor, options, files)));
+      } finally {
+        Folders.delete(scratch);
+      }
+    });
+  }
+
+  public void settle(long family) {
+    reserved.remove(family);
+  }
+
+  private interface Creation {
+    ColumnFamilyHandle create(ColumnFamilyDescriptor descriptor) throws RocksDBException;
+  }
+
+  private synchronized long add(Creation creation) throws RocksDBException {
+    long family = next++;
+    ColumnFamilyHandle handle =
+        creation.create(
+            new ColumnFamilyDescriptor(
+                name(family), tuning.familyOptions(family, Rocks.Use.SERVE)));
+    reserved.add(family);
+    handles.put(family, handle);
+    return family;
+  }
+
+  /** Moves sorted files, which overlap nothing, into a family that nobody reads yet. */
+  public void ingest(long family, List<Path> files) {
+    rocks.run(db -> {
+      try (var options =
+          new IngestExternalFileOptions()
+              .setMoveFiles(true)
+              .setSnapshotConsistency(false)
+              .setAllowBlockingFlush(false)) {
+        db.ingestExternalFile(handle(family), files.stream().map(Path::toString).toList(), options);
+      }
+    });
+  }
+
+  public void drop(long family) {
+    rocks.run(db -> {
+      synchronized (this) {
+        ColumnFamilyHandle handle = handle(family);
+        db.dropColumnFamily(handle);
+        handles.remove(family);
+        handle.close();
+      }
+    });
+  }
+
+  /**
+   * Makes all writes durable. A flush is atomic only over the families it names, so none may be
+   * added meanwhile.
+   */
+  public void flush() {
+    rocks.run(db -> {
+      try (FlushOptions options =
+          new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+        synchronized (this) {
+          db.flush(options, List.copyOf(handles.values()));
+        }
+      }
+    });
+  }
+
+  void close() {
+    handles.values().forEach(ColumnFamilyHandle::close);
+  }
+}

@@ -1,0 +1,285 @@
+package io.anabranch.store.rocks;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.*;
+
+/**
+ * One RocksDB database, for any thread. Using a freed native handle would crash the process, so
+ * closing waits for calls in progress, closes every view, and makes later calls throw.
+ */
+public final class Rocks implements AutoCloseable {
+  /** Why a database is opened. */
+  public enum Use {
+    SERVE,
+    /** To read or prune a checkpoint: nothing is compacted, and files are deleted at once. */
+    COPY
+  }
+
+  /** Work on the open database that gives a result. */
+  public interface Call<T> {
+    T call(RocksDB db) throws RocksDBException, IOException;
+  }
+
+  /** Work on the open database. */
+  public interface Action {
+    void run(RocksDB db) throws RocksDBException, IOException;
+  }
+
+  /**
+   * Unlinking gigabytes at once fills the file system's journal, which the Raft log's syncs share.
+   */
+  private static final long DELETE_BYTES_PER_SECOND = 256 << 20;
+
+  private static final long WORTH_COMPACTING_BYTES = 1 << 20;
+
+  private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
+  private final Set<View> views = ConcurrentHashMap.newKeySet();
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final ReadOptions latest = own(new ReadOptions());
+  private final ReadOptions durable = own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
+  private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
+  private final CompactRangeOptions compaction =
+      own(new CompactRangeOptions()).setExclusiveManualCompaction(false);
+  private final RocksDB database;
+  private final Families families;
+  private boolean closed;
+
+  public Rocks(Path folder, Tuning tuning, Use use) {
+    Folders.create(folder);
+    try {
+      DBOptions options = own(tuning.database());
+      if (use == Use.SERVE) {
+        options.setSstFileManager(
+            own(
+                new SstFileManager(
+                    Env.getDefault(), null, DELETE_BYTES_PER_SECOND, Double.MAX_VALUE)));
+      }
+      List<Long> numbers = familiesIn(folder);
+      List<ColumnFamilyHandle> handles = new ArrayList<>();
+      database =
+          RocksDB.open(
+              options,
+              folder.toString(),
+              numbers.stream()
+                  .map(n ->
+                      new ColumnFamilyDescriptor(Families.name(n), tuning.familyOptions(n, use)))
+                  .toList(),
+              handles);
+      Map<Long, ColumnFamilyHandle> opened = new HashMap<>();
+      for (int i = 0; i < numbers.size(); i++) {
+        opened.put(numbers.get(i), handles.get(i));
+      }
+      families = new Families(this, tuning, opened);
+    } catch (RocksDBException e) {
+      owned.forEach(AbstractNativeReference::close);
+      throw Failures.of(e);
+    }
+  }
+
+  /** Reads one key of the records family from a checkpoint, and leaves the folder as it is. */
+  public static @Nullable Bytes peek(Path checkpoint, Tuning tuning, Space space, Bytes key) {
+    return Failures.call(
+            () -> {
+              try (DBOptions database = tuning.database();
+                  Options options =
+                      new Options(database, tuning.familyOptions(space.family(), Use.COPY));
+                  RocksDB db = RocksDB.openReadOnly(options, checkpoint.toString())) {
+                return found(db.get(space.stored(key)));
+              }
+            })
+        .orElse(null);
+  }
+
+  private static List<Long> familiesIn(Path folder) throws RocksDBException {
+    Set<Long> numbers =
+        new TreeSet<>(List.of(Space.RECORDS_FAMILY, Space.LOG_FAMILY, Space.SHARED_FAMILY));
+    if (Files.exists(folder.resolve("CURRENT"))) {
+      try (Options options = new Options()) {
+        RocksDB.listColumnFamilies(options, folder.toString())
+            .forEach(name -> numbers.add(Families.number(name)));
+      }
+    }
+    return List.copyOf(numbers);
+  }
+
+  private <T extends AbstractNativeReference> T own(T resource) {
+    owned.add(resource);
+    return resource;
+  }
+
+  public Families families() {
+    return families;
+  }
+
+  /** Runs work during which the database stays open. */
+  public <T> T call(Call<T> call) {
+    lifetime.readLock().lock();
+    try {
+      if (closed) {
+        throw Failures.closed();
+      }
+      return Failures.call(() -> call.call(database));
+    } finally {
+      lifetime.readLock().unlock();
+    }
+  }
+
+  /**
+   * Runs a task during which the database stays open, or drops it if the database is closed or
+   * closing.
+   */
+  public void ifOpen(Runnable task) {
+    if (lifetime.readLock().tryLock()) {
+      try {
+        if (!closed) {
+          task.run();
+        }
+      } finally {
+        lifetime.readLock().unlock();
+      }
+    }
+  }
+
+  void run(Action action) {
+    call(db -> {
+      action.run(db);
+      return true;
+    });
+  }
+
+  public @Nullable Bytes get(Space space, Bytes key) {
+    return get(latest, space, key);
+  }
+
+  /** Returns the value that a crash would leave. */
+  public @Nullable Bytes getDurable(Space space, Bytes key) {
+    return get(durable, space, key);
+  }
+
+  private @Nullable Bytes get(ReadOptions options, Space space, Bytes key) {
+    return call(db -> found(db.get(families.handle(space.family()), options, space.stored(key))))
+        .orElse(null);
+  }
+
+  static Optional<Bytes> found(byte @Nullable [] value) {
+    return Optional.ofNullable(value).map(Bytes::wrap);
+  }
+
+  ReadOptions latest() {
+    return latest;
+  }
+
+  void write(WriteBatchWithIndex batch) {
+    run(db -> db.write(unlogged, batch));
+  }
+
+  public View view() {
+    return call(db -> {
+      View view = new View(db, families, views::remove);
+      views.add(view);
+      return view;
+    });
+  }
+
+  public List<View> openViews() {
+    return List.copyOf(views);
+  }
+
+  /** Estimates the bytes that a range takes, on disk and in write buffers. */
+  public long size(Space space, KeyRange range) {
+    return size(space.family(), space.lowerBound(range), space.upperBound(range));
+  }
+
+  private long size(long family, byte[] from, byte[] to) {
+    return call(db -> {
+      try (Slice start = new Slice(from);
+          Slice end = new Slice(to)) {
+        return db.getApproximateSizes(
+                families.handle(family),
+                List.of(new Range(start, end)),
+                SizeApproximationFlag.INCLUDE_FILES,
+                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      }
+    });
+  }
+
+  /** Deletes the files that lie wholly within a range, even from under open views. Blocks. */
+  public void deleteFiles(Space space, KeyRange range) {
+    run(db ->
+        db.deleteFilesInRanges(
+            families.handle(space.family()),
+            List.of(space.lowerBound(range), space.upperBound(range)),
+            false));
+  }
+
+  /** Deletes a run of slots that no view reads, and frees their disk. Blocks. */
+  public void deleteSlots(long family, long fromSlot, long toSlot) {
+    byte[] from = Keys.of(fromSlot).array();
+    byte[] to = Keys.of(toSlot).array();
+    run(db -> {
+      ColumnFamilyHandle handle = families.handle(family);
+      try (SpaceScan scan =
+          new SpaceScan(
+              from,
+              to,
+              SpaceScan.Order.FORWARD,
+              options -> db.newIterator(handle, options),
+              _ -> {})) {
+        if (!scan.next()) {
+          return;
+        }
+      }
+      db.deleteFilesInRanges(handle, List.of(from, to), false);
+      db.deleteRange(handle, unlogged, from, to);
+      if (size(family, from, to) > WORTH_COMPACTING_BYTES) {
+        db.compactRange(handle, from, to, compaction);
+      }
+    });
+  }
+
+  /** Flushes, and links a consistent copy into a folder that does not exist yet. Blocks. */
+  public void checkpoint(Path folder) {
+    Folders.create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
+    run(db -> {
+      try (Checkpoint checkpoint = Checkpoint.create(db)) {
+        checkpoint.createCheckpoint(folder.toString());
+      }
+    });
+  }
+
+  /** Closes without flushing. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    // Ends a long compaction that a caller is waiting for.
+    database.cancelAllBackgroundWork(false);
+    lifetime.writeLock().lock();
+    try {
+      closed = true;
+      openViews().forEach(View::close);
+      families.close();
+      database.close();
+      owned.reversed().forEach(AbstractNativeReference::close);
+    } finally {
+      lifetime.writeLock().unlock();
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.anabranch.store.rocks;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.rocksdb.*;
+
+/**
+ * A scan of part of one space. It is synchronized because closing the store closes it from another
+ * thread.
+ */
+public final class SpaceScan implements Scan {
+  /** How a scan moves. */
+  public enum Order {
+    FORWARD,
+    REVERSE,
+    /** Forward through more than the cache holds, so it reads ahead and caches nothing. */
+    BULK
+  }
+
+  private static final int READ_AHEAD_BYTES = 512 << 10;
+
+  private final Slice lower;
+  private final Slice upper;
+  private final ReadOptions options;
+  private final RocksIterator iterator;
+  private final boolean reverse;
+  private final Consumer<SpaceScan> onClose;
+  private final Span key = new Span();
+  private final Span value = new Span();
+  private byte[] keyArray = new byte[64];
+  private byte[] valueArray = new byte[256];
+  private boolean started;
+  private boolean ended;
+  private boolean closed;
+
+  SpaceScan(
+      byte[] from,
+      byte[] to,
+      Order order,
+      Function<ReadOptions, RocksIterator> open,
+      Consumer<SpaceScan> onClose) {
+    this.onClose = onClose;
+    reverse = order == Order.REVERSE;
+    ended = Arrays.compareUnsigned(from, to) >= 0;
+    lower = new Slice(from);
+    upper = new Slice(to);
+    options = new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
+    if (order == Order.BULK) {
+      options.setFillCache(false).setReadaheadSize(READ_AHEAD_BYTES);
+    }
+    iterator = open.apply(options);
+  }
+
+  @Override
+  public synchronized boolean next() {
+    if (closed) {
+      throw Failures.closed();
+    }
+    if (ended) {
+      return false;
+    }
+    step();
+    if (!iterator.isValid()) {
+      ended = true;
+      Failures.run(iterator::status);
+      return false;
+    }
+    int keyLength = iterator.key(keyArray);
+    if (keyLength > keyArray.length) {
+      keyArray = iterator.key();
+    }
+    int valueLength = iterator.value(valueArray);
+    if (valueLength > valueArray.length) {
+      valueArray = iterator.value();
+    }
+    key.set(keyArray, Space.PREFIX_BYTES, keyLength - Space.PREFIX_BYTES);
+    value.set(valueArray, 0, valueLength);
+    return true;
+  }
+
+  private void step() {
+    if (started) {
+      if (reverse) {
+        iterator.prev();
+      } else {
+        iterator.next();
+      }
+    } else if (reverse) {
+      iterator.seekToLast();
+    } else {
+      iterator.seek(lower.data());
+    }
+    started = true;
+  }
+
+  @Override
+  public Span key() {
+    return key;
+  }
+
+  @Override
+  public Span value() {
+    return value;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    iterator.close();
+    options.close();
+    lower.close();
+    upper.close();
+    onClose.accept(this);
+  }
+}

@@ -1,0 +1,116 @@
+package io.anabranch.store.rocks;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.*;
+
+/** Every RocksDB setting, and the cache that a node's stores share. */
+public final class Tuning implements AutoCloseable {
+  private static final long KIB = 1 << 10;
+  private static final long MIB = 1 << 20;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final long writeBufferBytes;
+  private final ColumnFamilyOptions treeFamily;
+  private final ColumnFamilyOptions logFamily;
+  private final ColumnFamilyOptions idleFamily;
+  private final Options filteredFile;
+  private final Options plainFile;
+  private final EnvOptions fileWrites;
+
+  public Tuning(long cacheBytes, long writeBufferBytes) {
+    this.writeBufferBytes = writeBufferBytes;
+    // This cache takes no locks, so a builder thread that loses its processor holds up no reader.
+    Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
+    BlockBasedTableConfig filtered =
+        table(cache).setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
+    treeFamily = family(filtered);
+    ColumnFamilyOptions plain = family(table(cache));
+    logFamily = family(table(cache)).setLevel0FileNumCompactionTrigger(1);
+    idleFamily = family(filtered).setDisableAutoCompactions(true);
+    DBOptions database = own(database());
+    filteredFile = own(new Options(database, treeFamily));
+    plainFile = own(new Options(database, plain));
+    fileWrites = own(new EnvOptions(database));
+  }
+
+  private static BlockBasedTableConfig table(Cache cache) {
+    // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
+    return new BlockBasedTableConfig()
+        .setBlockCache(cache)
+        .setBlockSize(16 * KIB)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinTopLevelIndexAndFilter(true);
+  }
+
+  private ColumnFamilyOptions family(BlockBasedTableConfig table) {
+    return own(new ColumnFamilyOptions())
+        .setTableFormatConfig(table)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setWriteBufferSize(writeBufferBytes)
+        .setArenaBlockSize(256 * KIB)
+        .setMaxWriteBufferNumber(4)
+        .setMaxBytesForLevelBase(256 * MIB)
+        .setTargetFileSizeBase(64 * MIB)
+        // A stalled write would stall the shard's loop, so RocksDB's brakes are the last resort.
+        .setLevel0SlowdownWritesTrigger(64)
+        .setLevel0StopWritesTrigger(128)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0);
+  }
+
+  /** Returns new options, which the caller closes. */
+  DBOptions database() {
+    return new DBOptions()
+        .setCreateIfMissing(true)
+        .setCreateMissingColumnFamilies(true)
+        // Without a write-ahead log, only flushing all families at once keeps a batch whole.
+        .setAtomicFlush(true)
+        .setAvoidFlushDuringShutdown(true)
+        .setDbWriteBufferSize(2 * writeBufferBytes)
+        // Writing back in small steps keeps the disk's queue short for the Raft log's syncs.
+        .setBytesPerSync(512 * KIB)
+        .setStrictBytesPerSync(true)
+        .setAvoidUnnecessaryBlockingIO(true)
+        .setAllowConcurrentMemtableWrite(false)
+        .setMaxBackgroundJobs(4)
+        .setMaxFileOpeningThreads(2)
+        .setAllowFAllocate(false)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setKeepLogFileNum(2)
+        .setMaxLogFileSize(8 * MIB);
+  }
+
+  ColumnFamilyOptions familyOptions(long family, Rocks.Use use) {
+    if (use == Rocks.Use.COPY) {
+      return idleFamily;
+    }
+    return family == Space.LOG_FAMILY ? logFamily : treeFamily;
+  }
+
+  /** Returns a writer of one file. A filter pays only where keys are looked up one by one. */
+  public SstFileWriter fileWriter(boolean filtered) {
+    return new SstFileWriter(fileWrites, filtered ? filteredFile : plainFile);
+  }
+
+  public SstFileReader fileReader() {
+    return new SstFileReader(plainFile);
+  }
+
+  private <T extends AbstractNativeReference> T own(T resource) {
+    owned.add(resource);
+    return resource;
+  }
+
+  @Override
+  public void close() {
+    owned.reversed().forEach(AbstractNativeReference::close);
+  }
+}

@@ -1,0 +1,45 @@
+package io.anabranch.store.tree;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.rocks.Span;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps something current as the rows of its source change. For the loop. */
+interface Follower {
+  void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after);
+
+  static Follower all(List<Follower> followers) {
+    return (writer, key, before, after) -> {
+      for (Follower follower : followers) {
+        follower.follow(writer, key, before, after);
+      }
+    };
+  }
+
+  /**
+   * Returns the follower of a derived tree, which passes changes of its own rows on to its
+   * children.
+   */
+  static Follower of(
+      TreeDef.Derived definition,
+      Layout source,
+      Spaces spaces,
+      boolean redefined,
+      Follower children) {
+    return switch (definition) {
+      case TreeDef.Rows rows when spaces.form() == Spaces.Form.REKEYED_ROWS ->
+          new RekeyedRowsFollower(rows, spaces, children);
+      case TreeDef.Rows rows -> new RowsFollower(rows, spaces, redefined, children);
+      case TreeDef.Entries entries -> new IndexFollower(entries, source, spaces);
+      case TreeDef.Rule rule -> {
+        RuleTest test = new RuleTest(rule, source);
+        yield (writer, key, _, after) ->
+            writer.replace(
+                spaces.misfits(), key, after == null ? null : test.misfit(Span.of(after)));
+      }
+    };
+  }
+}

@@ -1,0 +1,96 @@
+package io.anabranch.store.tree;
+
+import io.anabranch.model.schema.Layout;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The followers of one shape's trees, compiled when a tree is first written. For the loop. */
+final class Followers {
+  private final Shape shape;
+  private final Map<TreeId, List<TreeId>> children = new HashMap<>();
+  private final Map<TreeId, Follower> ofTree = new HashMap<>();
+  private final Map<Long, Follower> ofBuild = new HashMap<>();
+
+  Followers(Shape shape) {
+    this.shape = shape;
+    shape.trees.forEach((id, tree) -> {
+      if (tree.spaces() != null
+          && tree.definition() instanceof TreeDef.Derived derived
+          && derived.at() == null) {
+        children.computeIfAbsent(derived.source(), _ -> new ArrayList<>()).add(id);
+      }
+    });
+  }
+
+  /** Returns everything that must hear of a change to a complete tree. */
+  Follower of(TreeId source) {
+    Follower known = ofTree.get(source);
+    if (known != null) {
+      return known;
+    }
+    List<Follower> followers = new ArrayList<>();
+    for (TreeId id : children.getOrDefault(source, List.of())) {
+      Tree child = Objects.requireNonNull(shape.tree(id));
+      Layout layout = Objects.requireNonNull(Objects.requireNonNull(shape.tree(source)).layout());
+      followers.add(
+          Follower.of(
+              (TreeDef.Derived) child.definition(),
+              layout,
+              shape.complete(id),
+              child.redefined(),
+              of(id)));
+    }
+    for (Build build : shape.builds()) {
+      if (build.live() && build.loaded() && build.source().equals(source)) {
+        followers.add(unlessPending(build));
+      }
+    }
+    Follower all = Follower.all(followers);
+    ofTree.put(source, all);
+    return all;
+  }
+
+  private Follower unlessPending(Build build) {
+    Follower members = of(build);
+    return (writer, key, before, after) -> {
+      if (writer.get(build.input().images(), key) == null) {
+        members.follow(writer, key, before, after);
+      }
+    };
+  }
+
+  /** Returns what applies a change of the source to a build's members. */
+  Follower of(Build build) {
+    return ofBuild.computeIfAbsent(
+        build.id(),
+        _ ->
+            Follower.all(
+                List.of(
+                    (writer, key, before, after) ->
+                        writer.count(build.consumed(), key, before, after),
+                    members(build, build.source(), build.layout()))));
+  }
+
+  private static Follower members(Build build, TreeId parent, Layout layout) {
+    List<Follower> followers = new ArrayList<>();
+    for (Build.Member member : build.childrenOf(parent)) {
+      Follower children =
+          member.definition() instanceof TreeDef.Rows rows
+              ? members(build, member.id(), rows.mapping().to())
+              : Follower.all(List.of());
+      followers.add(
+          Follower.of(
+              member.definition(),
+              layout,
+              Objects.requireNonNull(build.spaces().get(member.id())),
+              false,
+              children));
+    }
+    return Follower.all(followers);
+  }
+}

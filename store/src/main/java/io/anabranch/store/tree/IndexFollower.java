@@ -1,0 +1,64 @@
+package io.anabranch.store.tree;
+
+import com.google.common.primitives.Ints;
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.Writes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps index entries. A duplicate of a unique value gets its entry too, and is a misfit besides.
+ */
+final class IndexFollower implements Follower {
+  private final EntryEncoder encoder;
+  private final boolean unique;
+  private final Spaces spaces;
+
+  IndexFollower(TreeDef.Entries definition, Layout source, Spaces spaces) {
+    encoder = new EntryEncoder(source, definition.parts(), definition.predicate());
+    unique = definition.unique();
+    this.spaces = spaces;
+  }
+
+  @Override
+  public void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    EntryEncoder.Entry old = Attempt.of(before, row -> encoder.encode(key, row)).result();
+    Attempt<EntryEncoder.Entry> attempt = Attempt.of(after, row -> encoder.encode(key, row));
+    EntryEncoder.Entry next = attempt.result();
+    if (old != null && old.equals(next)) {
+      return;
+    }
+    Bytes value = Bytes.wrap(Ints.toByteArray(key.length()));
+    writer.replace(spaces.misfits(), key, attempt.misfit());
+    if (old != null) {
+      writer.change(spaces.entries(), old.bytes(), value, null);
+      Bytes heir = writer.isEmpty(spaces.misfits()) ? null : lowestRival(writer, old);
+      if (heir != null) {
+        writer.replace(spaces.misfits(), heir, null);
+      }
+    }
+    if (next != null) {
+      Bytes rival = lowestRival(writer, next);
+      if (rival != null) {
+        writer.replace(spaces.misfits(), rival.compareTo(key) < 0 ? key : rival, Reason.DUPLICATE);
+      }
+      writer.change(spaces.entries(), next.bytes(), null, value);
+    }
+  }
+
+  /** Returns the key of the lowest row that has this entry's unique value. */
+  private @Nullable Bytes lowestRival(Writer writer, EntryEncoder.Entry entry) {
+    if (!unique || entry.hasNull()) {
+      return null;
+    }
+    Writes.Entry first =
+        writer
+            .writes()
+            .first(spaces.entries(), Span.of(entry.bytes()).copy(0, entry.prefixLength()));
+    return first == null ? null : Keys.suffix(first.key(), entry.prefixLength());
+  }
+}

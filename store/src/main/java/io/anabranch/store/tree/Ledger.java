@@ -1,0 +1,283 @@
+package io.anabranch.store.tree;
+
+import com.google.common.collect.Sets;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Forest;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.log.ChangeLog;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.rocks.Writes;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The store's committed state, and the only way to change it: one step at a time, on the loop. */
+public final class Ledger implements AutoCloseable {
+  /** Hears of each step once it is visible. */
+  public interface Listener {
+    void written(long bytes);
+
+    /** The shape changed, and perhaps left spaces that nothing uses. */
+    void reshaped(boolean leftGarbage);
+  }
+
+  private final Rocks rocks;
+  private final Writer writer;
+  private final Staging staging;
+  private final Listener listener;
+  private final Set<TreeId> heldBack = new HashSet<>();
+  private volatile Header header;
+  private volatile Shape shape;
+  private Followers followers;
+  private @Nullable Step open;
+
+  public Ledger(Rocks rocks, Listener listener) {
+    this.rocks = rocks;
+    this.listener = listener;
+    header = Header.read(rocks);
+    try (View view = rocks.view()) {
+      shape = Shape.read(view);
+      staging = new Staging(view);
+    }
+    followers = new Followers(shape);
+    writer = new Writer(new Writes(rocks));
+  }
+
+  public Header header() {
+    return header;
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  public Staging staging() {
+    return staging;
+  }
+
+  /** Starts a step, and drops one that was not committed. */
+  public Step begin() {
+    writer.begin(shape, header.nextSlot());
+    open = new Step();
+    return open;
+  }
+
+  public void discardStaged() {
+    Step step = begin();
+    for (TreeId id : staging.trees().keySet()) {
+      Objects.requireNonNull(staging.take(writer.writes(), id))
+          .all()
+          .forEach(space -> writer.setTally(space, Tally.ZERO));
+    }
+    step.commit();
+  }
+
+  /** Gives a build's members new, empty spaces, to be filled by {@link #copy}. */
+  public Build place(Build build) {
+    Step step = begin();
+    Map<TreeId, Spaces> spaces = new HashMap<>();
+    build
+        .members()
+        .forEach(member ->
+            spaces.put(member.id(), Spaces.allocate(member.definition(), writer::newTreeSpace)));
+    writer.setTally(build.consumed(), Tally.ZERO);
+    return step.commit(build.with(spaces, false));
+  }
+
+  /**
+   * Adds a few source rows to a placed build. Returns the key to go on from, or null at the end.
+   */
+  public @Nullable Bytes copy(Build build, Bytes from, int rows) {
+    try (View view = rocks.view();
+        Scan scan = build.input().scan(view, new KeyRange(from, null), SpaceScan.Order.FORWARD)) {
+      return slice(scan, rows, (key, row) -> followers.of(build).follow(writer, key, null, row));
+    }
+  }
+
+  /**
+   * Declares that the members hold the source as of the build's start, in spaces with these
+   * tallies.
+   */
+  public Build load(Build build, Map<TreeId, Spaces> spaces, Map<Space, Tally> tallies) {
+    Step step = begin();
+    tallies.forEach(writer::setTally);
+    return step.commit(build.with(spaces, true));
+  }
+
+  /**
+   * Brings a few pending keys of a loaded build up to date. Returns the key to go on from, or null
+   * at the end.
+   */
+  public @Nullable Bytes catchUp(Build build, Bytes from, int keys) {
+    Frozen input = build.input();
+    try (View view = rocks.view();
+        Scan scan = view.scan(input.images(), new KeyRange(from, null), SpaceScan.Order.FORWARD)) {
+      return slice(
+          scan,
+          keys,
+          (key, image) -> {
+            followers
+                .of(build)
+                .follow(writer, key, Frozen.valueOf(image), writer.get(input.live(), key));
+            writer.writes().set(input.images(), key, null);
+          });
+    }
+  }
+
+  private @Nullable Bytes slice(Scan scan, int limit, BiConsumer<Bytes, Bytes> action) {
+    Step step = begin();
+    boolean more = scan.next();
+    for (int done = 0; more && done < limit; done++, more = scan.next()) {
+      action.accept(scan.key().copy(), scan.value().copy());
+    }
+    step.commit();
+    return more ? scan.key().copy() : null;
+  }
+
+  public void complete(Build build) {
+    edit(editor -> editor.complete(build));
+  }
+
+  /** Gives up a build. Its members wait until {@link #retry}. */
+  public void abandon(Build build) {
+    build.members().forEach(member -> heldBack.add(member.id()));
+    edit(editor -> editor.abandon(build));
+  }
+
+  /** Starts to build these trees again, and any other that can be built. */
+  public void retry(Collection<TreeId> trees) {
+    heldBack.removeAll(trees);
+    edit(_ -> {});
+  }
+
+  private void edit(Consumer<ShapeEditor> edit) {
+    Step step = begin();
+    step.edit = edit;
+    step.commit();
+  }
+
+  @Override
+  public void close() {
+    writer.writes().close();
+  }
+
+  /** One atomic step: a caller's batch, or a piece of a build. */
+  public final class Step implements Batch {
+    private final Map<Bytes, @Nullable Bytes> meta = new HashMap<>();
+    private ChangeLog log = header.log();
+    private @Nullable Consumer<ShapeEditor> edit;
+
+    private Step() {}
+
+    @Override
+    public @Nullable Bytes get(TreeId root, Bytes key) {
+      return writer.get(entriesOf(root), key);
+    }
+
+    @Override
+    public void write(TreeId root, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+      if (edit != null) {
+        throw new IllegalStateException("no row may be written after a reshape");
+      }
+      if (writer.change(entriesOf(root), key, before, after)) {
+        followers.of(root).follow(writer, key, before, after);
+      }
+    }
+
+    private Space entriesOf(TreeId root) {
+      requireOpen();
+      Tree tree = shape.tree(root);
+      if (tree == null || !(tree.definition() instanceof TreeDef.Root)) {
+        throw new IllegalArgumentException(root + " is not a root");
+      }
+      return Objects.requireNonNull(tree.spaces()).entries();
+    }
+
+    @Override
+    public void putMeta(Bytes key, Bytes value) {
+      meta.put(key, value);
+    }
+
+    @Override
+    public void deleteMeta(Bytes key) {
+      meta.put(key, null);
+    }
+
+    @Override
+    public void appendLog(long position, long epochMillis, Bytes entry) {
+      requireOpen();
+      log = log.append(writer.writes(), position, epochMillis, entry);
+    }
+
+    @Override
+    public void trimLog(long through) {
+      requireOpen();
+      log = log.trim(writer.writes(), through);
+    }
+
+    @Override
+    public void reshape(Forest forest) {
+      edit = editor -> editor.reshape(forest, staging);
+    }
+
+    private Build commit(Build changed) {
+      edit = editor -> editor.update(changed);
+      commit();
+      return changed;
+    }
+
+    private void commit() {
+      commit(header.appliedIndex());
+    }
+
+    @Override
+    public void commit(long appliedIndex) {
+      requireOpen();
+      open = null;
+      meta.forEach((key, value) -> writer.writes().set(Space.META, key, value));
+      if (edit == null) {
+        write(appliedIndex);
+        return;
+      }
+      ShapeEditor editor = new ShapeEditor(writer, shape);
+      edit.accept(editor);
+      Shape next = editor.finish(heldBack);
+      next.write(writer.writes(), shape);
+      Set<Space> released = Sets.difference(shape.usedSpaces(), next.usedSpaces()).immutableCopy();
+      released.forEach(space -> writer.setTally(space, Tally.ZERO));
+      write(appliedIndex);
+      writer.forget(released);
+      shape = next;
+      followers = new Followers(next);
+      listener.reshaped(!released.isEmpty());
+    }
+
+    private void write(long appliedIndex) {
+      Header next = new Header(header.format(), appliedIndex, writer.nextSlot(), log);
+      writer.writes().set(Space.HEADER, Bytes.EMPTY, Wire.encode(Header.class, next));
+      long bytes = writer.commit();
+      header = next;
+      listener.written(bytes);
+    }
+
+    private void requireOpen() {
+      if (open != this) {
+        throw new IllegalStateException("the batch was committed, or another was started");
+      }
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.anabranch.store.tree;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.store.FreezeId;
+import io.anabranch.store.Snapshot;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.TreeReader;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.View;
+import org.jspecify.annotations.Nullable;
+
+/** Reads trees and meta keys, through one view or, on the loop, as they are now. */
+public final class Reading implements Snapshot {
+  private final Rocks rocks;
+  private final Shape shape;
+  private final @Nullable View view;
+
+  private Reading(Rocks rocks, Shape shape, @Nullable View view) {
+    this.rocks = rocks;
+    this.shape = shape;
+    this.view = view;
+  }
+
+  public static StoreReader latest(Rocks rocks, Shape shape) {
+    return new Reading(rocks, shape, null);
+  }
+
+  public static Snapshot snapshot(Rocks rocks, Shape shape) {
+    return new Reading(rocks, shape, rocks.view());
+  }
+
+  @Override
+  public TreeReader tree(TreeId id, @Nullable FreezeId at) {
+    if (at == null) {
+      Spaces spaces = shape.complete(id);
+      return new StoredTree(
+          spaces.form(),
+          new Live(spaces.entries()),
+          new Live(spaces.misfits()),
+          new Live(spaces.claims()));
+    }
+    Freeze.Held held = shape.held(id, at);
+    return new StoredTree(
+        held.form(), new Past(held.entries()), new Past(held.misfits()), new Past(held.claims()));
+  }
+
+  @Override
+  public @Nullable Bytes meta(Bytes key) {
+    return read(Space.META, key);
+  }
+
+  @Override
+  public RowCursor scanMeta(KeyRange range) {
+    return new Live(Space.META).scan(range, SpaceScan.Order.FORWARD);
+  }
+
+  @Override
+  public void close() {
+    if (view != null) {
+      view.close();
+    }
+  }
+
+  private @Nullable Bytes read(Space space, Bytes key) {
+    return view == null ? rocks.get(space, key) : view.get(space, key);
+  }
+
+  private RowCursor cursor(java.util.function.Function<View, Scan> open) {
+    if (view != null) {
+      return new Cursor(open.apply(view), null);
+    }
+    View own = rocks.view();
+    return new Cursor(open.apply(own), own);
+  }
+
+  private final class Live implements StoredTree.Part {
+    private final Space space;
+
+    Live(Space space) {
+      this.space = space;
+    }
+
+    @Override
+    public @Nullable Bytes get(Bytes key) {
+      return read(space, key);
+    }
+
+    @Override
+    public RowCursor scan(KeyRange range, SpaceScan.Order order) {
+      return cursor(from -> from.scan(space, range, order));
+    }
+
+    @Override
+    public Tally tally() {
+      return Tally.decode(read(Space.TALLIES, Tally.key(space)));
+    }
+  }
+
+  private final class Past implements StoredTree.Part {
+    private final Frozen frozen;
+
+    Past(Frozen frozen) {
+      this.frozen = frozen;
+    }
+
+    @Override
+    public @Nullable Bytes get(Bytes key) {
+      Bytes image = read(frozen.images(), key);
+      return image == null ? read(frozen.live(), key) : Frozen.valueOf(image);
+    }
+
+    @Override
+    public RowCursor scan(KeyRange range, SpaceScan.Order order) {
+      return cursor(from -> frozen.scan(from, range, order));
+    }
+
+    @Override
+    public Tally tally() {
+      return frozen.tally();
+    }
+  }
+
+  private record Cursor(Scan scan, @Nullable View own) implements RowCursor {
+    @Override
+    public boolean next() {
+      return scan.next();
+    }
+
+    @Override
+    public Bytes key() {
+      return scan.key().copy();
+    }
+
+    @Override
+    public Bytes value() {
+      return scan.value().copy();
+    }
+
+    @Override
+    public void close() {
+      scan.close();
+      if (own != null) {
+        own.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.anabranch.store.tree;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.row.Buffer;
+import io.anabranch.store.TreeDef;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps translated rows that have their source's keys. */
+final class RowsFollower implements Follower {
+  private final Translator translator;
+  private final Spaces spaces;
+  private final boolean redefined;
+  private final Follower children;
+  private final Buffer row = new Buffer();
+
+  RowsFollower(TreeDef.Rows definition, Spaces spaces, boolean redefined, Follower children) {
+    translator = new Translator(definition.mapping());
+    this.spaces = spaces;
+    this.redefined = redefined;
+    this.children = children;
+  }
+
+  @Override
+  public void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    // Translating again is cheaper than reading, but an earlier definition may have given another
+    // row.
+    Bytes present =
+        redefined
+            ? writer.get(spaces.entries(), key)
+            : Attempt.of(before, this::translate).result();
+    Attempt<Bytes> next = Attempt.of(after, this::translate);
+    writer.replace(spaces.misfits(), key, next.misfit());
+    if (writer.change(spaces.entries(), key, present, next.result())) {
+      children.follow(writer, key, present, next.result());
+    }
+  }
+
+  private Bytes translate(Bytes source) {
+    translator.translate(source.array(), 0, source.length(), row);
+    return row.toBytes();
+  }
+}

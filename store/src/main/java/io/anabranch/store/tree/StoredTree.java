@@ -1,0 +1,125 @@
+package io.anabranch.store.tree;
+
+import com.google.common.primitives.Ints;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.store.TreeMisfit;
+import io.anabranch.store.TreeReader;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.SpaceScan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Presents the three spaces of a tree, live or frozen, as one tree. */
+record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims) implements TreeReader {
+  /** One readable space. */
+  interface Part {
+    @Nullable Bytes get(Bytes key);
+
+    RowCursor scan(KeyRange range, SpaceScan.Order order);
+
+    Tally tally();
+  }
+
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    Bytes value = entries.get(key);
+    return value != null && form == Spaces.Form.INDEX ? rowKey(key, value) : value;
+  }
+
+  @Override
+  public RowCursor scan(KeyRange range, boolean reverse) {
+    RowCursor cursor =
+        entries.scan(range, reverse ? SpaceScan.Order.REVERSE : SpaceScan.Order.FORWARD);
+    return form == Spaces.Form.INDEX ? new IndexCursor(cursor) : cursor;
+  }
+
+  @Override
+  public long count() {
+    return entries.tally().count();
+  }
+
+  @Override
+  public long digest() {
+    return entries.tally().digest();
+  }
+
+  @Override
+  public long misfitCount() {
+    return reasons.tally().count();
+  }
+
+  @Override
+  public boolean isMisfit(Bytes sourceKey) {
+    return reasons.get(sourceKey) != null;
+  }
+
+  @Override
+  public void misfits(Predicate<TreeMisfit> visitor) {
+    if (misfitCount() == 0) {
+      return;
+    }
+    try (RowCursor cursor = reasons.scan(KeyRange.ALL, SpaceScan.Order.FORWARD)) {
+      while (cursor.next()) {
+        Reason reason = Wire.decode(Reason.class, cursor.value());
+        if (!visitor.test(new TreeMisfit(cursor.key(), reason.state(), reason.message()))) {
+          return;
+        }
+      }
+    }
+  }
+
+  @Override
+  public List<Bytes> sourceKeys(Bytes key) {
+    Bytes value = get(key);
+    if (value == null) {
+      return List.of();
+    }
+    return switch (form) {
+      case ROWS -> List.of(key);
+      case INDEX -> List.of(value);
+      case REKEYED_ROWS -> claimants(key);
+    };
+  }
+
+  private List<Bytes> claimants(Bytes key) {
+    List<Bytes> sources = new ArrayList<>();
+    try (RowCursor cursor = claims.scan(KeyCodec.startingWith(key), SpaceScan.Order.FORWARD)) {
+      while (cursor.next()) {
+        sources.add(Keys.suffix(cursor.key(), key.length()));
+      }
+    }
+    return sources;
+  }
+
+  private static Bytes rowKey(Bytes entry, Bytes keyLength) {
+    return Keys.suffix(entry, entry.length() - Ints.fromByteArray(keyLength.array()));
+  }
+
+  private record IndexCursor(RowCursor stored) implements RowCursor {
+    @Override
+    public boolean next() {
+      return stored.next();
+    }
+
+    @Override
+    public Bytes key() {
+      return stored.key();
+    }
+
+    @Override
+    public Bytes value() {
+      return rowKey(stored.key(), stored.value());
+    }
+
+    @Override
+    public void close() {
+      stored.close();
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.anabranch.store.tree;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.rocks.Writes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The number of entries in a space and the sum of their hashes, which no order of writes affects.
+ */
+public record Tally(long count, long digest) {
+  public static final Tally ZERO = new Tally(0, 0);
+  private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+  private static final long ODD_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  public Tally plus(Tally other) {
+    return new Tally(count + other.count, digest + other.digest);
+  }
+
+  Tally change(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    return new Tally(
+        count - (before == null ? 0 : 1) + (after == null ? 0 : 1),
+        digest - hash(key, before) + hash(key, after));
+  }
+
+  private static long hash(Bytes key, @Nullable Bytes value) {
+    return value == null ? 0 : hash(Span.of(key), Span.of(value));
+  }
+
+  private static long hash(Span key, Span value) {
+    // A plain sum of the two hashes would not notice values that changed places.
+    long mixed = (hash(key) ^ Long.rotateLeft(hash(value), 31)) * ODD_MULTIPLIER;
+    return mixed ^ (mixed >>> 29);
+  }
+
+  private static long hash(Span span) {
+    return HASH.hashBytes(span.array(), span.from(), span.length()).asLong();
+  }
+
+  /** Returns the key of a space's tally in {@link Space#TALLIES}. */
+  public static Bytes key(Space space) {
+    return Keys.join(Keys.of(space.family()), Keys.of(space.slot()));
+  }
+
+  public static Tally decode(@Nullable Bytes stored) {
+    return stored == null ? ZERO : Wire.decode(Tally.class, stored);
+  }
+
+  public static Tally read(View view, Space space) {
+    return decode(view.get(Space.TALLIES, key(space)));
+  }
+
+  /** Writes this as a space's tally. That of an empty space is no record at all. */
+  public void write(Writes writes, Space space) {
+    writes.set(Space.TALLIES, key(space), equals(ZERO) ? null : Wire.encode(Tally.class, this));
+  }
+
+  /** Adds up entries as they go by. */
+  public static final class Counter {
+    private long count;
+    private long digest;
+
+    public void add(Span key, Span value) {
+      count++;
+      digest += hash(key, value);
+    }
+
+    public Tally tally() {
+      return new Tally(count, digest);
+    }
+  }
+}

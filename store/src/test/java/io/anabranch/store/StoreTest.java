@@ -1,0 +1,306 @@
+package io.anabranch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.type.Type;
+import io.anabranch.store.rocks.Folders;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The change log, checkpoints, imports, sweeping, and what happens when files or builds go wrong.
+ */
+class StoreTest {
+  private static final TreeId ROOT = new TreeId(1);
+  private static final TreeId SHADOW = new TreeId(2);
+  private static final TreeId INDEX = new TreeId(3);
+  private static final TreeDef.Rows SHADOW_ROWS =
+      Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.failsAt(7), Tables.D);
+  private static final TreeDef.Entries INDEX_ENTRIES =
+      Tables.index(SHADOW, null, null, true, Tables.C, Tables.B);
+  private static final Map<TreeId, TreeDef> ALL =
+      Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS, INDEX, INDEX_ENTRIES);
+
+  @TempDir Path folder;
+  private Replica replica;
+  private final TreeMap<Bytes, Bytes> rows = new TreeMap<>();
+
+  @BeforeEach
+  void open() {
+    replica = new Replica(folder.resolve("store"));
+    replica.reshape(Map.of(ROOT, Tables.ROOT));
+  }
+
+  @AfterEach
+  void close() {
+    Failpoints.listen(null);
+    replica.close();
+  }
+
+  private void load(int count) {
+    RandomGenerator random = new SplittableRandom(1);
+    for (long i = 0; i < count; i++) {
+      Bytes row =
+          Tables.row(
+              i / 50, i % 50, i % 23, new UUID(random.nextLong(), random.nextLong()).toString());
+      rows.put(Tables.CODEC.key(row), row);
+    }
+    replica.apply(batch -> rows.forEach((key, row) -> batch.write(ROOT, key, null, row)));
+    replica.truncate();
+  }
+
+  private void checkAll(Replica in) {
+    in.await(ALL.keySet());
+    try (Snapshot snapshot = in.ask(Store::snapshot)) {
+      Content shadow = Content.derive(SHADOW_ROWS, rows);
+      Content.ofRoot(rows).check(snapshot.tree(ROOT, null), "root");
+      shadow.check(snapshot.tree(SHADOW, null), "shadow");
+      Content.derive(INDEX_ENTRIES, shadow.entries()).check(snapshot.tree(INDEX, null), "index");
+    }
+  }
+
+  private static List<Path> tables(Path store) {
+    return Folders.list(store).stream().filter(file -> file.toString().contains(".sst")).toList();
+  }
+
+  private static long bytes(Path store) {
+    return tables(store).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  @Test
+  void theLogIsReadAndTrimmedByPosition() {
+    replica.apply(batch -> {
+      for (long p = 11; p <= 20; p++) {
+        batch.appendLog(p, 1000 * p, Bytes.utf8("entry-" + p));
+      }
+    });
+    Store store = replica.store;
+    assertThat(store.logExtent()).isEqualTo(new LogExtent(11, 20, 80));
+    assertThat(store.readLog(19, 100))
+        .containsExactly(Bytes.utf8("entry-19"), Bytes.utf8("entry-20"));
+    assertThat(store.readLog(11, 1)).containsExactly(Bytes.utf8("entry-11"));
+    assertThat(store.readLog(21, 100)).isEmpty();
+    assertThat(store.trimPoint(80, 0)).isEqualTo(10);
+    assertThat(store.trimPoint(24, 0)).isEqualTo(17);
+    assertThat(store.trimPoint(80, 14_500)).isEqualTo(14);
+    assertThat(store.trimPoint(0, 0)).isEqualTo(20);
+    replica.apply(batch -> batch.trimLog(17));
+    assertThat(store.logExtent()).isEqualTo(new LogExtent(18, 20, 24));
+    assertThat(store.readLog(17, 100)).isEmpty();
+    assertThatThrownBy(() ->
+            replica.ask(s -> {
+              s.batch().appendLog(22, 0, Bytes.EMPTY);
+              return true;
+            }))
+        .hasMessage("position 22 does not follow 20");
+    replica.apply(batch -> {
+      batch.trimLog(20);
+      batch.appendLog(12, 0, Bytes.utf8("again"));
+    });
+    replica.crash();
+    assertThat(replica.store.readLog(12, 100)).containsExactly(Bytes.utf8("again"));
+  }
+
+  @Test
+  void aBuiltTreeHasTheDigestOfOneKeptFromTheStart() {
+    load(3000);
+    replica.reshape(ALL);
+    checkAll(replica);
+    try (Replica other = new Replica(folder.resolve("other"))) {
+      other.reshape(ALL);
+      other.apply(
+          batch -> rows.reversed().forEach((key, row) -> batch.write(ROOT, key, null, row)));
+      for (TreeId id : ALL.keySet()) {
+        assertThat(other.<Long>ask(s -> s.tree(id, null).digest()))
+            .isNotZero()
+            .isEqualTo(replica.ask(s -> s.tree(id, null).digest()));
+      }
+    }
+  }
+
+  @Test
+  void aCheckpointTakenDuringABuildFinishesItElsewhere() {
+    load(3000);
+    replica.reshape(ALL);
+    assertThat(replica.store.checkpoint(folder.resolve("copy"))).isEqualTo(3);
+    try (Replica copy = new Replica(folder.resolve("copy"))) {
+      checkAll(copy);
+    }
+  }
+
+  @Test
+  void stagedTreesSurviveACrashAndNeedNoBuild() {
+    load(3000);
+    replica.reshape(ALL);
+    replica.await(ALL.keySet());
+    Bytes key = Bytes.utf8("position");
+    replica.apply(batch -> {
+      batch.putMeta(key, key);
+      batch.appendLog(1, 0, key);
+    });
+    Path export = folder.resolve("export");
+    assertThat(replica.store.export(export, List.of(key, Bytes.EMPTY))).isEqualTo(Map.of(key, key));
+    List<Path> files = Folders.list(export);
+    try (Replica mirror = new Replica(folder.resolve("mirror"))) {
+      try (Store.Donor donor = mirror.store.openDonor(export)) {
+        assertThat(donor.meta(key)).isEqualTo(key);
+        donor.stage(Map.of(ROOT, ROOT, SHADOW, SHADOW, INDEX, INDEX));
+      }
+      assertThat(Folders.list(export)).isEqualTo(files);
+      mirror.crash();
+      assertThat(mirror.store.staged()).isEqualTo(ALL.keySet());
+      Failpoints.listen(point -> assertThat(point).doesNotStartWith("build."));
+      mirror.reshape(ALL);
+      Map.Entry<Bytes, Bytes> gone = rows.pollFirstEntry();
+      mirror.apply(batch -> batch.write(ROOT, gone.getKey(), gone.getValue(), null));
+      checkAll(mirror);
+      assertThat(mirror.store.staged()).isEmpty();
+    }
+  }
+
+  @Test
+  void droppedTreesLeaveTheDiskOnlyAfterTheirLastReader() {
+    load(40_000);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    replica.await(Set.of(SHADOW));
+    long full = bytes(replica.folder);
+    try (Snapshot snapshot = replica.ask(Store::snapshot)) {
+      replica.reshape(Map.of());
+      Replica.until(() -> replica.store.durableIndex() == replica.store.appliedIndex());
+      Content.derive(SHADOW_ROWS, rows).check(snapshot.tree(SHADOW, null), "shadow");
+    }
+    Replica.until(() ->
+        bytes(replica.folder) < full / 20
+            && Folders.list(replica.folder.resolve("builds")).isEmpty());
+  }
+
+  @Test
+  void aCrashRepeatsOnlyUnfinishedRanges() throws Exception {
+    load(3000);
+    Semaphore reached = new Semaphore(0);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Failpoints.listen(point -> {
+      if (point.equals("build.scanned") && !release.isDone()) {
+        reached.release();
+        release.join();
+      }
+    });
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    reached.acquire();
+    Path work = Folders.list(replica.folder.resolve("builds")).getFirst();
+    Map<Path, Object> written = new HashMap<>();
+    for (Path file : tables(work)) {
+      written.put(file, Files.getLastModifiedTime(file));
+    }
+    replica.store.abandon();
+    release.complete(null);
+    replica.crash();
+    replica.await(Set.of(SHADOW));
+    assertThat(written).hasSizeGreaterThan(3);
+    for (Path file : written.keySet()) {
+      assertThat((Object) Files.getLastModifiedTime(file)).isEqualTo(written.get(file));
+    }
+  }
+
+  @Test
+  void aDamagedFileFailsTheBuildAndNotTheStore() {
+    load(3000);
+    Failpoints.listen(point -> {
+      if (point.equals("build.scanned")) {
+        tables(Folders.list(replica.folder.resolve("builds")).getFirst())
+            .forEach(StoreTest::damage);
+      }
+    });
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    Replica.until(() -> replica.ask(s -> s.progress(SHADOW)).phase() == BuildProgress.Phase.FAILED);
+    assertThat(replica.ask(s -> s.progress(SHADOW)).failure()).contains("checksum");
+    Failpoints.listen(null);
+    replica.crash();
+    replica.reshape(ALL);
+    checkAll(replica);
+  }
+
+  @Test
+  void aDamagedRowIsNeverReturned() {
+    load(3000);
+    damage(
+        Collections.max(
+            tables(replica.folder), Comparator.comparingLong(file -> file.toFile().length())));
+    assertThatThrownBy(
+            () -> replica.ask(s -> Content.read(s.tree(ROOT, null), KeyRange.ALL, false)))
+        .isInstanceOfSatisfying(
+            StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
+  }
+
+  private static void damage(Path file) {
+    try (var open = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(20);
+      open.writeLong(0x0123456789abcdefL);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aReaderThatOutlivesItsStoreFailsCleanly() {
+    load(100);
+    Snapshot snapshot = replica.ask(Store::snapshot);
+    TreeReader tree = snapshot.tree(ROOT, null);
+    RowCursor cursor = tree.scan(KeyRange.ALL, false);
+    replica.store.close();
+    assertThatThrownBy(cursor::next)
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("closed");
+    assertThatThrownBy(tree::count).isInstanceOf(SqlException.class).hasMessageContaining("closed");
+    cursor.close();
+    snapshot.close();
+  }
+
+  @Test
+  void anOldRootFollowsTheNewOneAndKeepsWhatTheMappingCannotGiveBack() {
+    load(10);
+    TreeDef forgetful =
+        Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.C, Exprs.constant(Type.TEXT, null));
+    TreeDef.Entries byText = Tables.index(ROOT, null, null, false, Tables.D);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, forgetful, INDEX, byText));
+    TreeDef inverse = Tables.rows(SHADOW, null, Tables.A, Tables.B, Tables.C, Tables.D);
+    replica.apply(
+        Set.of(SHADOW, INDEX),
+        batch ->
+            batch.reshape(
+                new Forest(Map.of(SHADOW, Tables.ROOT, ROOT, inverse, INDEX, byText), Map.of())));
+    Bytes row = Tables.row(0, 0, 99L, null);
+    Bytes key = Tables.CODEC.key(row);
+    rows.put(key, row);
+    replica.apply(batch -> batch.write(SHADOW, key, batch.get(SHADOW, key), row));
+    try (Snapshot snapshot = replica.ask(Store::snapshot)) {
+      Content.ofRoot(rows).check(snapshot.tree(ROOT, null), "old root");
+      Content.derive(byText, rows).check(snapshot.tree(INDEX, null), "its index");
+    }
+  }
+}
