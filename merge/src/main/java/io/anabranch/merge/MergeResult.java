@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param changes the SQL that takes production to the merged schema, in the order to run it
  * @param warnings values that will be destroyed, and indexes that duplicate others
- * @param rebuilt the tables of production whose rows must be copied
+ * @param rebuilt the tables of production whose rows must be copied or indexed
  * @param forProduction from production's present schema to the merged one; after a rebase, these
  *     are the branch's edits
  * @param forBranch from the branch's schema to the merged one, which carries the branch's own rows

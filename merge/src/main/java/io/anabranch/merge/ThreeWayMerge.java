@@ -1,16 +1,157 @@
 package io.anabranch.merge;
 
-import io.anabranch.base.SqlException;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
-/** Merges a branch's edits with what production has changed since the same base. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Merges a branch's edits with what production has changed since the same base. Objects match by
+ * id, and those new on both sides by name.
+ */
 public final class ThreeWayMerge {
-  private ThreeWayMerge() {}
+  private final Schema base;
+  private final SchemaChange production;
+  private final SchemaChange branch;
+  private final Conflicts conflicts = new Conflicts();
+  private final List<TableChange> forProduction = new ArrayList<>();
+
+  /** What production did, by table, until the branch turns out to have touched the table too. */
+  private final Map<TableId, TableChange> forBranch = new LinkedHashMap<>();
+
+  private ThreeWayMerge(Schema base, SchemaChange production, SchemaChange branch) {
+    this.base = base;
+    this.production = production;
+    this.branch = branch;
+  }
 
   /** Merges two changes, each of which starts from {@code base}. */
   public static MergeResult merge(Schema base, SchemaChange production, SchemaChange branch) {
-    throw SqlException.unsupported("merging");
+    return new ThreeWayMerge(base, production, branch).result();
+  }
+
+  private MergeResult result() {
+    production.tables().forEach(change -> forBranch.put(change.id(), change));
+    for (TableChange theirs : branch.tables()) {
+      counterpart(theirs)
+          .ifPresentOrElse(
+              ours ->
+                  conflicts.attempt(() -> subject(ours, theirs), () -> mergeTable(ours, theirs)),
+              () -> forProduction.add(theirs));
+    }
+    Schema now = production.applyTo(base);
+    SchemaChange change = effective(forProduction);
+    new NameClashes(base, now, branch.applyTo(base), conflicts).findIn(change.applyTo(now));
+    if (conflicts.count() > 0) {
+      return new MergeResult(
+          List.of(), conflicts.all(), List.of(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
+    }
+    return new MergeResult(
+        ChangeScript.of(now, change),
+        List.of(),
+        Warnings.about(change),
+        rebuilt(change),
+        change,
+        effective(forBranch.values()));
+  }
+
+  private Optional<TableChange> counterpart(TableChange theirs) {
+    if (!(theirs instanceof TableChange.Created(Table created))) {
+      return production.find(theirs.id());
+    }
+    return production.tables().stream()
+        .filter(ours ->
+            ours instanceof TableChange.Created(Table table) && table.name().equals(created.name()))
+        .findFirst();
+  }
+
+  private void mergeTable(TableChange ours, TableChange theirs) {
+    forBranch.remove(ours.id());
+    switch (ours) {
+      case TableChange.Altered altered when theirs instanceof TableChange.Altered other -> {
+        Side side = Side.production(altered);
+        mergeSides(side, Side.branch(other, side));
+      }
+      case TableChange.Created(Table table)
+          when theirs instanceof TableChange.Created(Table other) ->
+          mergeCreated(table, other);
+      case TableChange.Dropped _ when theirs instanceof TableChange.Dropped -> {}
+      default -> throw Clash.droppedAndChanged(ours instanceof TableChange.Dropped);
+    }
+  }
+
+  /**
+   * Tables created on both sides must have the same columns and key. Their indexes and checks merge
+   * as if added later.
+   */
+  private void mergeCreated(Table ours, Table theirs) {
+    Table renumbered = Side.renumber(theirs, ours, _ -> true);
+    if (!Set.copyOf(renumbered.columns()).equals(Set.copyOf(ours.columns()))
+        || !renumbered.primaryKey().columns().equals(ours.primaryKey().columns())
+        || !renumbered.shardKey().equals(ours.shardKey())) {
+      throw Clash.addedTwice();
+    }
+    Table bare =
+        new Table(
+            ours.id(),
+            ours.name(),
+            ours.columns(),
+            ours.primaryKey(),
+            ours.shardKey(),
+            List.of(),
+            List.of());
+    Map<ColumnId, Expr> unchanged = RowMapping.identity(ours.layout()).valuesById();
+    mergeSides(
+        new Side(true, bare, ours, unchanged, ours),
+        new Side(false, bare, renumbered, unchanged, theirs));
+  }
+
+  private void mergeSides(Side ours, Side theirs) {
+    new TableMerge(ours, theirs, conflicts)
+        .merge()
+        .ifPresent(merged -> {
+          forProduction.add(merged.forProduction());
+          forBranch.put(merged.forBranch().id(), merged.forBranch());
+        });
+  }
+
+  private Conflicts.Subject subject(TableChange ours, TableChange theirs) {
+    Optional<Table> old = base.findTable(ours.id());
+    Optional<Table> now = production.applyTo(base).findTable(ours.id());
+    return new Conflicts.Subject(
+        "table " + old.or(() -> now).orElseThrow().name(),
+        Conflicts.describe(old),
+        Conflicts.describe(now),
+        Conflicts.describe(branch.applyTo(base).findTable(theirs.id())));
+  }
+
+  private static SchemaChange effective(Collection<TableChange> changes) {
+    return new SchemaChange(
+        changes.stream()
+            .filter(change ->
+                !(change instanceof TableChange.Altered altered && altered.changesNothing()))
+            .toList());
+  }
+
+  private static List<TableId> rebuilt(SchemaChange change) {
+    return change.tables().stream()
+        .filter(table ->
+            table instanceof TableChange.Altered(Table before, Table after, RowMapping rows)
+                && (!rows.isIdentity()
+                    || after.indexes().stream()
+                        .anyMatch(index -> before.findIndex(index.id()).isEmpty())))
+        .map(TableChange::id)
+        .toList();
   }
 }

@@ -1,0 +1,61 @@
+package io.anabranch.merge;
+
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.parse.Names;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Writes a schema change as statements that can be run one at a time: drops, renames, columns, and
+ * then what is new.
+ */
+public final class ChangeScript {
+  private final List<MergeResult.Change> script = new ArrayList<>();
+
+  private ChangeScript() {}
+
+  /** Returns the statements that make the change to a schema. */
+  public static List<MergeResult.Change> of(Schema schema, SchemaChange change) {
+    return new ChangeScript().write(schema, change);
+  }
+
+  private List<MergeResult.Change> write(Schema schema, SchemaChange change) {
+    List<TableScript> altered = new ArrayList<>();
+    List<Table> created = new ArrayList<>();
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case TableChange.Dropped(Table before) ->
+            script.add(
+                new MergeResult.Change(
+                    "table " + before.name(), "DROP TABLE " + Names.quote(before.name())));
+        case TableChange.Altered edit -> altered.add(new TableScript(edit, script));
+        case TableChange.Created(Table after) -> created.add(after);
+      }
+    }
+    altered.forEach(TableScript::dropRules);
+    Renames renames =
+        new Renames(
+            Stream.of(schema, change.applyTo(schema))
+                .flatMap(each -> each.tables().stream())
+                .flatMap(ChangeScript::names));
+    altered.forEach(table -> table.addRenames(renames));
+    renames.run();
+    altered.forEach(TableScript::changeColumns);
+    altered.forEach(TableScript::addRules);
+    created.forEach(table ->
+        SqlPrinter.createTable(table)
+            .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
+    return List.copyOf(script);
+  }
+
+  private static Stream<String> names(Table table) {
+    return Stream.concat(
+        Stream.of(table.name(), table.primaryKey().name()),
+        Rule.allOf(table).stream().map(Rule::name));
+  }
+}

@@ -1,0 +1,109 @@
+package io.anabranch.merge;
+
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.sql.bind.Retyping;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the attributes of one column, each by itself. A generation expression waits until every
+ * column's type is known.
+ */
+final class ColumnMerge {
+  private final Side production;
+  private final Side branch;
+
+  ColumnMerge(Side production, Side branch) {
+    this.production = production;
+    this.branch = branch;
+  }
+
+  /** Returns the merged column, or nothing if it is dropped. */
+  Optional<Column> merge(ColumnId id) {
+    Column base = production.base().findColumn(id).orElse(null);
+    if (production.has(id) && branch.has(id)) {
+      return Optional.of(base == null ? addedByBoth(id) : keptByBoth(base));
+    }
+    Side holder = production.has(id) ? production : branch;
+    if (base == null) {
+      return holder.table().findColumn(id);
+    }
+    if (holder.has(id) && holder.changes(base)) {
+      throw Clash.droppedAndChanged(!holder.isProduction());
+    }
+    return Optional.empty();
+  }
+
+  private Column addedByBoth(ColumnId id) {
+    Column ours = production.table().column(id);
+    Column theirs = branch.table().column(id);
+    if (!production.agreesWith(branch, id)
+        || (ours.generated() == null) != (theirs.generated() == null)
+        || !ours.withGenerated(null).equals(theirs.withGenerated(null))) {
+      throw Clash.addedTwice();
+    }
+    return ours;
+  }
+
+  private Column keptByBoth(Column base) {
+    ColumnId id = base.id();
+    Column ours = production.table().column(id);
+    Column theirs = branch.table().column(id);
+    if (production.converts(id) && branch.converts(id) && !production.agreesWith(branch, id)) {
+      throw new Clash(
+          "Production and the branch each converted it, to different types or values.",
+          Clash.START_AGAIN);
+    }
+    Side converter = branch.converts(id) ? branch : production;
+    Column converted = converter.table().column(id);
+    boolean generated = ours.generated() != null && theirs.generated() != null;
+    if (!generated && converter.converts(id) && converted.generated() != null) {
+      throw new Clash(
+          "One side changed its type, and the other dropped its generation expression.",
+          Clash.START_AGAIN);
+    }
+    return new Column(
+        id,
+        Clash.pick("name", base.name(), ours.name(), theirs.name()),
+        converted.type(),
+        Clash.pick("nullability", base.notNull(), ours.notNull(), theirs.notNull()),
+        defaultValue(base, converted),
+        generated ? converted.generated() : null,
+        Clash.pick(
+                "identity",
+                Optional.ofNullable(base.identity()),
+                Optional.ofNullable(ours.identity()),
+                Optional.ofNullable(theirs.identity()))
+            .orElse(null));
+  }
+
+  private @Nullable Expr defaultValue(Column base, Column converted) {
+    List<Optional<Expr>> chosen =
+        Stream.of(production, branch)
+            .filter(side -> Expressions.changesDefault(base, side.table().column(base.id())))
+            .map(side -> newDefault(side, converted))
+            .distinct()
+            .toList();
+    if (chosen.size() > 1) {
+      throw Clash.bothChanged("default");
+    }
+    return chosen.isEmpty() ? converted.defaultValue() : chosen.getFirst().orElse(null);
+  }
+
+  private Optional<Expr> newDefault(Side side, Column converted) {
+    ColumnId id = converted.id();
+    Side other = side.isProduction() ? branch : production;
+    Column column = side.table().column(id);
+    if (column.defaultValue() != null && other.rewrites(id) && !other.agreesWith(side, id)) {
+      throw new Clash(
+          "A new default was written for its old values, which %s converted."
+              .formatted(other.label()),
+          Clash.START_AGAIN);
+    }
+    return Optional.ofNullable(Retyping.defaultOf(column, converted.type()));
+  }
+}

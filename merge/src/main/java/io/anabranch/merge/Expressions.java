@@ -1,0 +1,65 @@
+package io.anabranch.merge;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Column;
+import io.anabranch.sql.bind.Retyping;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Compares what expressions say, apart from when they were first run. */
+final class Expressions {
+  private Expressions() {}
+
+  static boolean alike(Expr first, Expr second) {
+    return asWritten(first).equals(asWritten(second));
+  }
+
+  /**
+   * Takes out the fixed time and seed, and the difference between a written and an implied cast
+   * where it has no effect.
+   */
+  static Expr asWritten(Expr expr) {
+    return Exprs.rewrite(
+        expr,
+        node ->
+            switch (node) {
+              case Expr.Pinned pinned -> pinned.operand();
+              case Expr.Seeded seeded -> seeded.operand();
+              case Expr.Cast cast when !cast.type().isText() || cast.type().length() < 0 ->
+                  new Expr.Cast(cast.type(), cast.operand(), false);
+              default -> node;
+            });
+  }
+
+  /**
+   * Returns whether two values for existing rows are the same, which also takes the same time zone.
+   */
+  static boolean sameValues(Expr first, Expr second) {
+    return alike(first, second)
+        && (Exprs.columns(asWritten(first)).isEmpty() || zones(first).equals(zones(second)));
+  }
+
+  private static List<String> zones(Expr expr) {
+    return Exprs.walk(expr)
+        .flatMap(node ->
+            node instanceof Expr.Pinned pinned
+                ? Stream.of(pinned.environment().timeZone())
+                : Stream.empty())
+        .toList();
+  }
+
+  /**
+   * Returns whether a column's default is other than the one that its change of type alone would
+   * leave.
+   */
+  static boolean changesDefault(Column before, Column after) {
+    try {
+      return !Objects.equals(Retyping.defaultOf(before, after.type()), after.defaultValue());
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.anabranch.merge;
+
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Finds the objects of a merged schema that would share a name. */
+final class NameClashes {
+  /** An object under its name in one schema. */
+  private record Named(String name, Supplier<String> description) {}
+
+  private final Schema base;
+  private final Schema production;
+  private final Schema branch;
+  private final Conflicts conflicts;
+
+  NameClashes(Schema base, Schema production, Schema branch, Conflicts conflicts) {
+    this.base = base;
+    this.production = production;
+    this.branch = branch;
+    this.conflicts = conflicts;
+  }
+
+  void findIn(Schema merged) {
+    find(merged, "name ", schema -> schema.tables().stream().flatMap(NameClashes::relations));
+    for (Table table : merged.tables()) {
+      find(
+          merged,
+          "column " + table.name() + ".",
+          schema -> schema.findTable(table.id()).stream().flatMap(NameClashes::columns));
+      find(
+          merged,
+          "constraint " + table.name() + ".",
+          schema ->
+              schema.findTable(table.id()).stream()
+                  .flatMap(each -> rules(each, Rule::isConstraint)));
+    }
+  }
+
+  private void find(Schema merged, String prefix, Function<Schema, Stream<Named>> namespace) {
+    Set<String> seen = new HashSet<>();
+    namespace
+        .apply(merged)
+        .map(Named::name)
+        .filter(name -> !seen.add(name))
+        .distinct()
+        .forEach(name -> {
+          Function<Schema, String> holder =
+              schema ->
+                  namespace
+                      .apply(schema)
+                      .filter(named -> named.name().equals(name))
+                      .findFirst()
+                      .map(named -> named.description().get())
+                      .orElse(Conflicts.ABSENT);
+          conflicts.add(
+              new Conflicts.Subject(
+                  prefix + name,
+                  holder.apply(base),
+                  holder.apply(production),
+                  holder.apply(branch)),
+              new Clash(
+                  "Production and the branch each gave this name to something different.",
+                  "Rename it on the branch."));
+        });
+  }
+
+  private static Stream<Named> relations(Table table) {
+    return Stream.concat(
+        Stream.of(new Named(table.name(), () -> Conflicts.describe(Optional.of(table)))),
+        rules(table, Rule.OfIndex.class::isInstance));
+  }
+
+  private static Stream<Named> columns(Table table) {
+    return table.columns().stream()
+        .map(column -> new Named(column.name(), () -> SqlPrinter.column(table, column)));
+  }
+
+  private static Stream<Named> rules(Table table, Predicate<Rule> wanted) {
+    return Stream.concat(
+        Stream.of(new Named(table.primaryKey().name(), () -> SqlPrinter.primaryKey(table))),
+        Rule.allOf(table).stream()
+            .filter(wanted)
+            .map(rule -> new Named(rule.name(), () -> rule.sql(table))));
+  }
+}

@@ -1,0 +1,110 @@
+package io.anabranch.merge;
+
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.parse.Names;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.List;
+
+/**
+ * The statements for one altered table, written in the phases that {@link ChangeScript} asks for.
+ */
+final class TableScript {
+  private final TableChange.Altered change;
+  private final Table before;
+  private final Table after;
+  private final List<MergeResult.Change> script;
+  private String name;
+  private String oldKeyName;
+
+  TableScript(TableChange.Altered change, List<MergeResult.Change> script) {
+    this.change = change;
+    this.before = change.before();
+    this.after = change.after();
+    this.script = script;
+    this.name = before.name();
+    this.oldKeyName = before.primaryKey().name();
+  }
+
+  void dropRules() {
+    for (Rule rule : onlyIn(before, after)) {
+      String quoted = Names.quote(rule.name());
+      add(
+          rule.object(before),
+          rule.isConstraint() ? alter("DROP CONSTRAINT " + quoted) : "DROP INDEX " + quoted);
+    }
+  }
+
+  void addRules() {
+    onlyIn(after, before)
+        .forEach(rule ->
+            add(
+                rule.object(after),
+                rule.isConstraint() ? alter("ADD " + rule.sql(after)) : rule.sql(after)));
+  }
+
+  void addRenames(Renames renames) {
+    renames.add(
+        name,
+        after.name(),
+        (_, to) -> {
+          add("table " + after.name(), alter("RENAME TO " + Names.quote(to)));
+          name = to;
+        });
+    renames.add(
+        oldKeyName,
+        rekeys() ? null : after.primaryKey().name(),
+        (from, to) -> {
+          add(
+              "constraint " + after.name() + "." + after.primaryKey().name(),
+              alter("RENAME CONSTRAINT " + fromTo(from, to)));
+          oldKeyName = to;
+        });
+    for (Rule old : Rule.allOf(before)) {
+      old.in(after)
+          .ifPresent(rule ->
+              renames.add(
+                  old.name(),
+                  rule.name(),
+                  (from, to) ->
+                      add(
+                          rule.object(after),
+                          rule.isConstraint()
+                              ? alter("RENAME CONSTRAINT " + fromTo(from, to))
+                              : "ALTER INDEX "
+                                  + Names.quote(from)
+                                  + " RENAME TO "
+                                  + Names.quote(to))));
+    }
+  }
+
+  void changeColumns() {
+    // A table is never without a key, so the old one goes and the new one comes in one statement.
+    List<String> newKey =
+        rekeys()
+            ? List.of(
+                "DROP CONSTRAINT " + Names.quote(oldKeyName), "ADD " + SqlPrinter.primaryKey(after))
+            : List.of();
+    new ColumnScript(change, newKey, (object, action) -> add(object, alter(action))).write();
+  }
+
+  static String fromTo(String from, String to) {
+    return Names.quote(from) + " TO " + Names.quote(to);
+  }
+
+  private boolean rekeys() {
+    return !before.primaryKey().columns().equals(after.primaryKey().columns());
+  }
+
+  private static List<Rule> onlyIn(Table table, Table other) {
+    return Rule.allOf(table).stream().filter(rule -> rule.in(other).isEmpty()).toList();
+  }
+
+  private String alter(String action) {
+    return "ALTER TABLE " + Names.quote(name) + " " + action;
+  }
+
+  private void add(String object, String sql) {
+    script.add(new MergeResult.Change(object, sql));
+  }
+}

@@ -1,0 +1,102 @@
+package io.anabranch.merge;
+
+import io.anabranch.model.change.Conversions;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What an approver should know about a change that is otherwise valid. */
+final class Warnings {
+  private Warnings() {}
+
+  static List<String> about(SchemaChange change) {
+    return change.tables().stream()
+        .flatMap(table ->
+            switch (table) {
+              case TableChange.Dropped(Table before) ->
+                  Stream.of(
+                      "Table " + before.name() + " is dropped, and all its rows are destroyed.");
+              case TableChange.Created(Table after) -> duplicates(after, _ -> true);
+              case TableChange.Altered altered ->
+                  Stream.concat(
+                      lostValues(altered),
+                      duplicates(
+                          altered.after(),
+                          index -> altered.before().findIndex(index.id()).isEmpty()));
+            })
+        .toList();
+  }
+
+  private static Stream<String> lostValues(TableChange.Altered change) {
+    Map<ColumnId, Expr> values = change.rows().valuesById();
+    return change.before().columns().stream()
+        .flatMap(column -> {
+          String name = "Column " + change.before().name() + "." + column.name();
+          Expr value = values.get(column.id());
+          if (value == null) {
+            boolean addedAgain =
+                change
+                    .after()
+                    .findColumn(column.name())
+                    .filter(again -> change.before().findColumn(again.id()).isEmpty())
+                    .isPresent();
+            return Stream.of(
+                name
+                    + (addedAgain ? " is dropped and added again" : " is dropped")
+                    + ", and its values are destroyed.");
+          }
+          boolean kept =
+              change.after().column(column.id()).generated() != null
+                  || Conversions.undo(value, column.id()).isPresent();
+          return kept
+              ? Stream.empty()
+              : Stream.of(
+                  name
+                      + " is rewritten as "
+                      + SqlPrinter.expression(value, change.before())
+                      + ", and its old values are destroyed.");
+        });
+  }
+
+  private static Stream<String> duplicates(Table table, Predicate<Index> isNew) {
+    List<Index.Part> keyParts =
+        table.keyColumns().stream()
+            .map(column -> new Index.Part(column.reference(), false, false))
+            .toList();
+    List<Index> earlier =
+        new ArrayList<>(
+            List.of(
+                new Index(
+                    table.primaryKey().id(),
+                    table.primaryKey().name(),
+                    keyParts,
+                    null,
+                    true,
+                    true)));
+    earlier.addAll(table.indexes().stream().filter(isNew.negate()).toList());
+    List<String> warnings = new ArrayList<>();
+    for (Index index : table.indexes().stream().filter(isNew).toList()) {
+      earlier.stream()
+          .filter(other ->
+              other.parts().equals(index.parts())
+                  && Objects.equals(other.predicate(), index.predicate()))
+          .findFirst()
+          .ifPresent(other ->
+              warnings.add(
+                  "Index %s duplicates %s on table %s. Every write will pay for both."
+                      .formatted(index.name(), other.name(), table.name())));
+      earlier.add(index);
+    }
+    return warnings.stream();
+  }
+}
