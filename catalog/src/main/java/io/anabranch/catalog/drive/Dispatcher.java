@@ -1,8 +1,11 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.api.Problem;
+import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
@@ -113,14 +116,28 @@ public final class Dispatcher {
         case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume();
         case Task.Reset _ -> new BranchDriver(leader, cuts, task).reset();
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
-        case Task.RunDdl(List<String> statements) ->
-            new SchemaDriver(leader, guard, task).ddl(statements);
+        case Task.RunDdl ddl -> new SchemaDriver(leader, guard, task).ddl(ddl);
         case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
         case Task.RunMerge(long mergeId) -> new MergeDriver(leader, guard, task, mergeId).run();
       }
     } catch (Stopped stopped) {
       term.update(draft -> draft.fail(task, stopped.failure()));
+    } catch (CallException unreachable) {
+      throw unreachable;
+    } catch (RuntimeException unexpected) {
+      if (!(task.command() instanceof Task.SwitchCommand)
+          || term.state().switches().containsKey(task.database())) {
+        throw unexpected;
+      }
+      // No shard has heard of it, so it need not hold up its queue.
+      LOG.error("task {} on {} could not be planned", task.id(), task.databaseName(), unexpected);
+      var failure =
+          new Failure(
+              Problem.Kind.FAILED,
+              SqlState.INTERNAL_ERROR,
+              "internal error; see the catalog leader's log");
+      term.update(draft -> draft.fail(task, failure));
     }
   }
 }

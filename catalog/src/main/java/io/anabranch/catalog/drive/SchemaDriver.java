@@ -54,9 +54,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
     this.database = task.database();
   }
 
-  void ddl(List<String> statements) {
+  void ddl(Task.RunDdl ddl) {
     run(() -> {
-      SchemaEditor.Result result = edit(statements);
+      SchemaEditor.Result result = edit(ddl);
       if (result.change().isEmpty()) {
         term.update(draft ->
             draft.end(task.done(draft.state().schema(database).version(), result.notices())));
@@ -113,9 +113,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
   }
 
-  private SchemaEditor.Result edit(List<String> statements) {
+  private SchemaEditor.Result edit(Task.RunDdl ddl) {
     List<Ddl> parsed =
-        statements.stream()
+        ddl.statements().stream()
             .flatMap(text -> Parser.parse(text).stream())
             .map(SchemaDriver::asDdl)
             .toList();
@@ -124,7 +124,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         SchemaEditor.apply(
             draft.state().schema(database),
             parsed,
-            new EditContext(draft::nextNumber, draft.now(), seed)));
+            new EditContext(draft::nextNumber, draft.now(), seed, ddl.timeZone())));
   }
 
   private static Ddl asDdl(Parsed parsed) {
@@ -171,6 +171,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (built.misfitCount() > 0) {
       throw new Stopped(Refusals.rowsDoNotFit(built));
     }
+    if (database.equals(DatabaseId.PRODUCTION)) {
+      // Rows may have arrived since the plan, above all if a failure held the switch up.
+      requireEmptyTables(term.state().switchOf(database).plan().change());
+    }
     return true;
   }
 
@@ -185,12 +189,12 @@ final class SchemaDriver implements SwitchDriver.Owner {
       Branch branch = draft.state().branch(database);
       draft.put(branch.with(branch.definition().rebased(anchor)));
     }
-    if (task.command() instanceof Task.RunDdl(List<String> statements)) {
+    if (task.command() instanceof Task.RunDdl ddl) {
       draft.audit(
           task.user(),
           "ddl",
           task.databaseName(),
-          Ascii.truncate(String.join(";\n", statements), AUDITED_CHARACTERS, "..."));
+          Ascii.truncate(String.join(";\n", ddl.statements()), AUDITED_CHARACTERS, "..."));
     }
     draft.end(task.done(change.plan().fromVersion() + 1, change.notices()));
   }

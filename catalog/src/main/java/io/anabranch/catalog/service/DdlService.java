@@ -104,7 +104,7 @@ public final class DdlService {
               request.database(),
               editableName(draft.state(), request.database()),
               request.user(),
-              new Task.RunDdl(request.statements()),
+              new Task.RunDdl(request.statements(), request.timeZone()),
               false));
     } catch (ApiException refusal) {
       throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());

@@ -149,8 +149,7 @@ final class MergeCommands {
         return;
       }
       if (draft.state().queue(branch.id()).stream()
-          .anyMatch(task ->
-              task.command() instanceof Task.RunDdl || task.command() instanceof Task.Rebase)) {
+          .anyMatch(task -> task.command() instanceof Task.SwitchCommand)) {
         throw Guards.refused("the schema of branch " + name + " is being changed");
       }
       draft.put(merge.applied(new Act(caller.name(), draft.now()), postponeSwap));

@@ -20,6 +20,9 @@ public record Task(
   /** What is to be done. */
   public sealed interface Command {}
 
+  /** A command that does nothing but switch a schema. */
+  public sealed interface SwitchCommand extends Command {}
+
   /** Seeds the mirror if need be, and starts the branch at a cut. */
   public record Create(boolean paused) implements Command {}
 
@@ -36,16 +39,16 @@ public record Task(
   public record Drop() implements Command {}
 
   /** Runs statements as one change. */
-  public record RunDdl(List<String> statements) implements Command {}
+  public record RunDdl(List<String> statements, String timeZone) implements SwitchCommand {}
 
   /** Takes production's newer schema changes into the branch. */
-  public record Rebase() implements Command {}
+  public record Rebase() implements SwitchCommand {}
 
   /** Takes a merged branch to the version of production's schema that its merge made. */
-  public record Adopt(long productionVersion, SchemaChange change) implements Command {}
+  public record Adopt(long productionVersion, SchemaChange change) implements SwitchCommand {}
 
   /** Applies a merge to production. */
-  public record RunMerge(long mergeId) implements Command {}
+  public record RunMerge(long mergeId) implements SwitchCommand {}
 
   /** How a task ended. */
   public record Result(

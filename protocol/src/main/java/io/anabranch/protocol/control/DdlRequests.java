@@ -6,8 +6,8 @@ import io.anabranch.protocol.DatabaseId;
 import java.util.List;
 
 /**
- * What gateways send to any catalog node to change a schema. A node that does not lead fails with
- * 57P03, as does one that loses the lead: send the same request to the next.
+ * What gateways send to any catalog node to change a schema. A node that does not lead throws
+ * NotLeader, as does one that loses the lead: send the same request to the next.
  */
 public final class DdlRequests {
   private DdlRequests() {}
@@ -20,9 +20,15 @@ public final class DdlRequests {
    * @param id unique across gateways and their restarts
    * @param user the session's user, for the audit log
    * @param statements each one DDL statement's text
+   * @param timeZone the session's
    */
   public record RunDdl(
-      String id, DatabaseId database, String user, List<String> statements, int waitMillis)
+      String id,
+      DatabaseId database,
+      String user,
+      List<String> statements,
+      String timeZone,
+      int waitMillis)
       implements Request<DdlProgress> {}
 
   /**

@@ -1,0 +1,99 @@
+package io.anabranch.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.api.BranchList;
+import io.anabranch.api.BranchState;
+import io.anabranch.api.Operation;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.control.DdlRequests;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The life of a branch, and DDL on it and on production. */
+class BranchTest extends CatalogFixture {
+  @Test
+  void voidCutsAreMadeAgainAndTheMirrorGoesWithTheLastBranch() {
+    catalog.production.holdsToVoid.set(FakeShards.COUNT + 1);
+    catalog.createBranch(admin, "b");
+    assertThat(catalog.production.holdsToVoid.get()).isNegative();
+    assertProblem(
+        Kind.ALREADY_EXISTS, "already exists", () -> admin.createBranch("b", false, null));
+    for (String name : List.of("a b", "a/b", "production", "x".repeat(64))) {
+      assertProblem(Kind.BAD_REQUEST, "branch", () -> admin.createBranch(name, false, null));
+    }
+
+    admin.await(admin.pauseBranch("b"), _ -> {});
+    assertProblem(Kind.REFUSED, "is paused", () -> admin.waitForBranch("b"));
+    admin.await(admin.resumeBranch("b"), _ -> {});
+    assertThat(admin.waitForBranch("b").reached()).isTrue();
+
+    admin.await(admin.createBranch("brief", true, Duration.ofSeconds(2)), _ -> {});
+    admin.await(admin.dropBranch("b"), _ -> {});
+    assertThat(admin.branches().branches())
+        .extracting(BranchList.Entry::state)
+        .containsExactly(BranchState.PAUSED);
+    assertThat(catalog.branches.hasMirror()).isTrue();
+    catalog.await(() -> !catalog.branches.hasMirror());
+    assertProblem(Kind.NOT_FOUND, "does not exist", () -> admin.branchStatus("brief"));
+  }
+
+  @Test
+  void dropStopsASeed() {
+    catalog.branches.building = true;
+    Operation creation = admin.createBranch("b", false, null);
+    assertThat(admin.branchStatus("b").state()).isEqualTo(BranchState.SEEDING);
+    admin.await(admin.dropBranch("b"), _ -> {});
+    assertProblem(Kind.FAILED, "dropped meanwhile", () -> admin.await(creation, _ -> {}));
+    assertThat(catalog.branches.hasMirror()).isFalse();
+  }
+
+  @Test
+  void ddlIsAtomicAndRunsOnce() {
+    catalog.createBranch(admin, "b");
+    assertSqlError(
+        SqlState.DUPLICATE_COLUMN,
+        "already exists",
+        () -> catalog.ddl("b", "ALTER TABLE t ADD a int", "ALTER TABLE t ADD v int"));
+    catalog.branches.hasMisfit = true;
+    assertSqlError(
+        SqlState.NOT_NULL_VIOLATION,
+        "null values",
+        () -> catalog.ddl("b", "ALTER TABLE t ALTER v SET NOT NULL"));
+    catalog.branches.hasMisfit = false;
+
+    catalog.branches.building = true;
+    var slow = catalog.request("b", "admin", "ALTER TABLE t ADD slow int");
+    assertThat(catalog.send(catalog.branchGateway, slow).finished()).isFalse();
+    catalog.send(catalog.branchGateway, new DdlRequests.CancelDdl(slow.id(), slow.database()));
+    assertSqlError(
+        SqlState.QUERY_CANCELED, "canceling", () -> catalog.finish(catalog.branchGateway, slow));
+    catalog.branches.building = false;
+
+    var repeated = catalog.request("b", "admin", "ALTER TABLE t ADD a int");
+    assertThat(catalog.finish(catalog.branchGateway, repeated))
+        .isEqualTo(catalog.finish(catalog.branchGateway, repeated));
+    assertThat(catalog.columns("b")).containsExactly("id", "v", "a");
+    assertThat(catalog.branches.hasShadows()).isFalse();
+  }
+
+  @Test
+  void productionTakesDdlOnlyOnEmptyTablesAndOnlyFromItsOwnGateways() {
+    assertSqlError(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "holds rows",
+        () -> catalog.ddl("production", "DROP TABLE t"));
+    catalog.production.rowsPerTable = 0;
+    assertThatThrownBy(() ->
+            catalog.send(
+                catalog.branchGateway, catalog.request("production", "admin", "DROP TABLE t")))
+        .isInstanceOf(CallException.Refused.class)
+        .hasMessageContaining("its own cluster");
+    catalog.ddl("production", "ALTER TABLE t ADD a int");
+    assertThat(catalog.columns("production")).containsExactly("id", "v", "a");
+  }
+}

@@ -1,0 +1,357 @@
+package io.anabranch.catalog;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.type.Type;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.BranchRequests.BranchReport;
+import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.protocol.control.SqlUsers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One cluster of shards that hold no rows, follow the catalog's protocols, and note each breach of
+ * them.
+ */
+final class FakeShards {
+  static final int COUNT = 3;
+  final List<String> breaches = new CopyOnWriteArrayList<>();
+  final List<Shard> shards = new ArrayList<>();
+  volatile boolean building;
+  volatile boolean hasMisfit;
+  volatile long rowsPerTable;
+  volatile long freeDiskBytes = Long.MAX_VALUE;
+  final AtomicInteger armsToRefuse = new AtomicInteger();
+  final AtomicInteger holdsToVoid = new AtomicInteger();
+  private final Map<Long, Outcome> decisions = new HashMap<>();
+  private final Scheduler scheduler;
+  private final @Nullable FakeShards production;
+
+  /** Takes production's shards if these are to be the branch cluster's. */
+  FakeShards(
+      MemoryNetwork network, Scheduler scheduler, NodeKind kind, @Nullable FakeShards production) {
+    this.scheduler = scheduler;
+    this.production = production;
+    for (int number = 0; number < COUNT; number++) {
+      shards.add(new Shard(number, network.join(new NodeId(kind + "-" + number), kind)));
+    }
+  }
+
+  List<List<NodeId>> replicas() {
+    return shards.stream().map(shard -> List.of(shard.transport.self())).toList();
+  }
+
+  synchronized Set<Schema> schemas(DatabaseId database) {
+    return shards.stream().map(shard -> shard.schema(database)).collect(Collectors.toSet());
+  }
+
+  synchronized boolean hasShadows() {
+    return shards.stream()
+        .flatMap(shard -> shard.switches.values().stream())
+        .anyMatch(change -> change.phase == Phase.READY || change.phase == Phase.ARMED);
+  }
+
+  synchronized Set<DatabaseId> branches() {
+    return shards.stream()
+        .flatMap(shard -> shard.branches.keySet().stream())
+        .collect(Collectors.toSet());
+  }
+
+  synchronized boolean hasMirror() {
+    return shards.stream().anyMatch(shard -> shard.mirror);
+  }
+
+  synchronized SqlUsers users() {
+    return Wire.decode(SqlUsers.class, shards.getFirst().notice.content());
+  }
+
+  private static final class Change {
+    SwitchPlan plan;
+    Phase phase = Phase.UNKNOWN;
+    long armedAttempt;
+    long endedAttempt;
+  }
+
+  private record BranchOnShard(long cutId, boolean paused) {}
+
+  final class Shard {
+    private final int number;
+    private final Transport transport;
+    private final Map<DatabaseId, Schema> schemas = new HashMap<>();
+    private final Map<Long, Change> switches = new HashMap<>();
+    private final Map<Long, Schema> markers = new ConcurrentHashMap<>();
+    private final Map<DatabaseId, BranchOnShard> branches = new HashMap<>();
+    private final Map<DatabaseId, Long> steps = new HashMap<>();
+    private ShardRequests.Notice notice = ShardRequests.Notice.NONE;
+    private boolean mirror;
+
+    Shard(int number, Transport transport) {
+      this.number = number;
+      this.transport = transport;
+      serve(ShardRequests.Locate.class, _ -> new ShardRequests.Standing(true, 1));
+      serve(ShardRequests.ReadPosition.class, _ -> new ShardRequests.Position(0));
+      serve(
+          ShardRequests.PostNotice.class,
+          post -> done(post.notice().version() > notice.version(), () -> notice = post.notice()));
+      serveSwitches();
+      serveCuts();
+      serveBranches();
+    }
+
+    private void serveSwitches() {
+      serve(
+          SwitchRequests.Measure.class,
+          measure ->
+              new SwitchRequests.Sizes(
+                  schema(measure.database()).tables().stream()
+                      .map(table ->
+                          new SwitchRequests.TableSize(
+                              table.id(), rowsPerTable, 100 * rowsPerTable))
+                      .toList(),
+                  freeDiskBytes));
+      serve(SwitchRequests.Watch.class, watch -> progress(change(watch.switchId())));
+      serve(
+          SwitchRequests.Begin.class,
+          begin -> {
+            Change change = change(begin.switchId());
+            if (change.phase == Phase.UNKNOWN) {
+              require(
+                  begin.plan().fromVersion() == schema(begin.database()).version(),
+                  "a switch began from another version");
+              change.plan = begin.plan();
+              change.phase = Phase.READY;
+            }
+            return progress(change);
+          });
+      serve(
+          SwitchRequests.Arm.class,
+          arm -> {
+            Change change = change(arm.switchId());
+            if (change.phase == Phase.READY
+                && arm.attempt() > change.endedAttempt
+                && !hasMisfit
+                && armsToRefuse.getAndDecrement() <= 0) {
+              change.phase = Phase.ARMED;
+              change.armedAttempt = arm.attempt();
+            }
+            return progress(change);
+          });
+      serve(
+          SwitchRequests.Decide.class,
+          decide ->
+              decisions.computeIfAbsent(
+                  decide.attempt(),
+                  attempt -> {
+                    require(
+                        decide.proposed() == Outcome.ABORT
+                            || shards.stream()
+                                .allMatch(shard ->
+                                    shard.change(decide.switchId()).armedAttempt == attempt),
+                        "COMMIT without every vote");
+                    return decide.proposed();
+                  }));
+      serve(SwitchRequests.Finish.class, this::finish);
+      serve(
+          SwitchRequests.Cancel.class,
+          cancel -> {
+            Change change = change(cancel.switchId());
+            require(
+                change.phase != Phase.SWAPPED && change.phase != Phase.ARMED,
+                "a cancel during an attempt or after the swap");
+            change.phase = Phase.CANCELLED;
+            return progress(change);
+          });
+    }
+
+    private Progress finish(SwitchRequests.Finish finish) {
+      Change change = change(finish.switchId());
+      require(
+          decisions.get(finish.attempt()) == finish.outcome(),
+          "a finish that the decision record does not hold");
+      change.endedAttempt = Math.max(change.endedAttempt, finish.attempt());
+      if (change.phase == Phase.ARMED && change.armedAttempt == finish.attempt()) {
+        change.phase = finish.outcome() == Outcome.COMMIT ? Phase.SWAPPED : Phase.READY;
+        if (change.phase == Phase.SWAPPED) {
+          schemas.put(finish.database(), change.plan.change().applyTo(schema(finish.database())));
+        }
+      }
+      return progress(change);
+    }
+
+    private void serveCuts() {
+      serve(CutRequests.Hold.class, _ -> new CutRequests.Held(holdsToVoid.getAndDecrement() <= 0));
+      serve(
+          CutRequests.Mark.class,
+          mark -> {
+            require(!isArmed(), "a cut inside a swap");
+            markers.putIfAbsent(mark.cutId(), schema(DatabaseId.PRODUCTION));
+            return new CutRequests.Marked(true, mark.cutId());
+          });
+    }
+
+    private boolean isArmed() {
+      return shards.stream()
+          .flatMap(shard -> shard.switches.values().stream())
+          .anyMatch(change -> change.phase == Phase.ARMED);
+    }
+
+    private void serveBranches() {
+      serve(
+          BranchRequests.KeepMirror.class,
+          keep -> {
+            step(DatabaseId.PRODUCTION, keep.step(), () -> mirror = true);
+            return mirrorReport();
+          });
+      serve(
+          BranchRequests.ReleaseMirror.class,
+          release ->
+              step(DatabaseId.PRODUCTION, release.step(), () -> mirror = !branches.isEmpty()));
+      serve(
+          BranchRequests.CreateAt.class,
+          create ->
+              step(
+                  create.branch(),
+                  create.step(),
+                  () -> {
+                    schemas.remove(create.branch());
+                    branches.put(
+                        create.branch(), new BranchOnShard(create.cutId(), create.paused()));
+                  }));
+      serve(
+          BranchRequests.PauseAt.class,
+          pause ->
+              step(
+                  pause.branch(),
+                  pause.step(),
+                  () -> branches.put(pause.branch(), new BranchOnShard(pause.cutId(), true))));
+      serve(
+          BranchRequests.Resume.class,
+          resume ->
+              step(
+                  resume.branch(),
+                  resume.step(),
+                  () ->
+                      branches.computeIfPresent(
+                          resume.branch(), (_, was) -> new BranchOnShard(was.cutId(), false))));
+      serve(
+          BranchRequests.Drop.class,
+          drop -> step(drop.branch(), drop.step(), () -> branches.remove(drop.branch())));
+      serve(BranchRequests.Await.class, await -> report(await.branch()));
+      serve(
+          BranchRequests.Inspect.class,
+          _ ->
+              new BranchRequests.ShardReport(
+                  mirrorReport(), branches.keySet().stream().map(this::report).toList(), 0));
+    }
+
+    private BranchRequests.MirrorReport mirrorReport() {
+      return new BranchRequests.MirrorReport(mirror && !building, 0, 0, 0, 0, null);
+    }
+
+    private BranchReport report(DatabaseId id) {
+      BranchOnShard branch = branches.get(id);
+      if (branch == null) {
+        throw new SqlException(SqlState.INVALID_CATALOG_NAME, "no such branch");
+      }
+      Schema atCut = production.shards.get(number).markers.get(branch.cutId());
+      if (atCut != null) {
+        schemas.putIfAbsent(id, atCut);
+      }
+      Feeding feeding =
+          atCut == null ? Feeding.AWAITING_CUT : branch.paused() ? Feeding.PAUSED : Feeding.LIVE;
+      return new BranchReport(id, feeding, branch.cutId(), schema(id).version(), 0, 0, 0, 0, 0, 0);
+    }
+
+    private Done step(DatabaseId id, long step, Runnable action) {
+      return done(
+          step > steps.getOrDefault(id, 0L),
+          () -> {
+            steps.put(id, step);
+            action.run();
+          });
+    }
+
+    private Done done(boolean newer, Runnable action) {
+      if (newer) {
+        action.run();
+      }
+      return Done.DONE;
+    }
+
+    private Progress progress(Change change) {
+      var misfit =
+          new Misfit(
+              "t",
+              List.of(new Misfit.KeyPart("id", Type.of(Type.Kind.BIGINT), "7")),
+              SqlState.NOT_NULL_VIOLATION,
+              "column \"v\" contains null values");
+      return new Progress(
+          building && change.phase == Phase.READY ? Phase.BUILDING : change.phase,
+          rowsPerTable,
+          rowsPerTable,
+          0,
+          hasMisfit && number == 1 ? new Misfit.Listing(1, List.of(misfit)) : Misfit.Listing.NONE,
+          change.phase == Phase.SWAPPED ? 100 + number : 0,
+          0,
+          null);
+    }
+
+    private Change change(long switchId) {
+      return switches.computeIfAbsent(switchId, _ -> new Change());
+    }
+
+    private Schema schema(DatabaseId database) {
+      return schemas.getOrDefault(database, Schema.EMPTY);
+    }
+
+    private void require(boolean holds, String breach) {
+      if (!holds) {
+        breaches.add(breach);
+      }
+    }
+
+    private <R, Q extends Request<R>> void serve(Class<Q> type, Function<Q, R> handler) {
+      transport.serve(
+          number,
+          type,
+          Set.of(NodeKind.CATALOG),
+          (_, request) ->
+              scheduler
+                  .after(Duration.ofMillis(1))
+                  .thenApply(_ -> {
+                    synchronized (FakeShards.this) {
+                      return handler.apply(request);
+                    }
+                  }));
+    }
+  }
+}
