@@ -206,7 +206,7 @@ final class JsonFunctions {
   /** Replaces what a path leads to, or removes it if the replacement is null. */
   private static Json edit(
       Json value, List<String> path, @Nullable Json replacement, boolean create) {
-    if (path.isEmpty()) {
+    if (path.isEmpty() || (!create && elements(value).isEmpty())) {
       return value;
     }
     String step = path.getFirst();

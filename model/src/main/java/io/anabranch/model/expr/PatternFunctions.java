@@ -14,6 +14,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,25 @@ final class PatternFunctions {
   private static final java.util.regex.Pattern UNSUPPORTED =
       java.util.regex.Pattern.compile("\\\\[1-9bBmM]|\\(\\?<?[=!]");
   private static final java.util.regex.Pattern ESCAPE =
-      java.util.regex.Pattern.compile("\\\\.|\\(\\?<?[=!]");
+      java.util.regex.Pattern.compile("\\\\.|\\(\\?<?[=!]|\\[\\^?]?(?:\\[:\\w+:]|\\\\.|[^]])*+]");
+
+  /** RE2's classes are ASCII only, and PostgreSQL's are not. */
+  private static final String WORD = "\\pL\\p{Nd}_";
+
+  private static final Map<String, String> CLASSES =
+      Map.of(
+          "\\w",
+          WORD,
+          "[:word:]",
+          WORD,
+          "[:alpha:]",
+          "\\pL",
+          "[:alnum:]",
+          "\\pL\\p{Nd}",
+          "[:upper:]",
+          "\\p{Lu}",
+          "[:lower:]",
+          "\\p{Ll}");
   private static final java.util.regex.Pattern GROUP_REPEAT =
       java.util.regex.Pattern.compile("\\)\\{(?:\\d*,)?(\\d{1,9}),?}");
   private static final Cache<Regex, Pattern> COMPILED =
@@ -164,7 +183,14 @@ final class PatternFunctions {
     if (UNSUPPORTED.matcher(escape).matches()) {
       throw SqlException.unsupported(escape + " in a regular expression");
     }
+    if (escape.startsWith("[")) {
+      for (var named : CLASSES.entrySet()) {
+        escape = escape.replace(named.getKey(), named.getValue());
+      }
+    }
     return switch (escape) {
+      case "\\w" -> "[" + WORD + "]";
+      case "\\W" -> "[^" + WORD + "]";
       case "\\y" -> "\\b";
       case "\\Y" -> "\\B";
       case "\\Z" -> "\\z";
@@ -181,9 +207,18 @@ final class PatternFunctions {
     Matcher match = matcher(a.text(0), a.text(1), flags.replace("g", ""));
     StringBuilder out = new StringBuilder();
     int copied = 0;
-    for (boolean more = true; more && match.find(); more = flags.contains("g")) {
+    int from = 0;
+    while (from <= a.text(0).length() && match.find(from)) {
       appendReplacement(out.append(a.text(0), copied, match.start()), a.text(2), match);
       copied = match.end();
+      if (!flags.contains("g")) {
+        break;
+      }
+      // After an empty match, step over a whole code point and not half of one.
+      from =
+          match.start() < copied
+              ? copied
+              : copied == a.text(0).length() ? copied + 1 : a.text(0).offsetByCodePoints(copied, 1);
     }
     return out.append(a.text(0), copied, a.text(0).length()).toString();
   }

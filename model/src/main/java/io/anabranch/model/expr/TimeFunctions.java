@@ -19,6 +19,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.TimeZones;
+import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -86,8 +87,18 @@ final class TimeFunctions {
     library
         .define("make_timestamp", TIMESTAMP, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .as(TimeFunctions::makeTimestamp);
-    defineExtract(
-        library, DATE, Volatility.IMMUTABLE, a -> TimeFields.ofDate(a.text(0), a.integer(1)));
+    library
+        .define("extract", NUMERIC, TEXT, DATE)
+        .as(a -> TimeFields.ofDate(a.text(0), a.integer(1)));
+    library
+        .define("date_part", DOUBLE, TEXT, DATE)
+        .as(
+            floating(a ->
+                TimeFields.ofTimestamp(
+                    a.text(0),
+                    Type.TIMESTAMP,
+                    DateTimes.timestamp(a.integer(1), 0),
+                    ZoneOffset.UTC)));
   }
 
   private static void defineTimestamps(Library library, Kind kind, Volatility zoned) {
@@ -186,10 +197,11 @@ final class TimeFunctions {
   private static void defineExtract(
       Library library, Kind source, Volatility volatility, Signature.Body extract) {
     library.define("extract", NUMERIC, TEXT, source).volatility(volatility).as(extract);
-    library
-        .define("date_part", DOUBLE, TEXT, source)
-        .volatility(volatility)
-        .as(a -> extract.apply(a) instanceof BigDecimal number ? number.doubleValue() : null);
+    library.define("date_part", DOUBLE, TEXT, source).volatility(volatility).as(floating(extract));
+  }
+
+  private static Signature.Body floating(Signature.Body extract) {
+    return a -> extract.apply(a) instanceof BigDecimal number ? number.doubleValue() : null;
   }
 
   private static long plusDays(long date, long days) {

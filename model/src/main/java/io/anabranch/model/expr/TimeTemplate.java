@@ -74,9 +74,12 @@ final class TimeTemplate {
     boolean bare = item.group("bare") != null;
     if (item.group("digits") != null) {
       Digits digits = digits(item);
+      int value = time.get(digits.field);
       String number =
           Integer.toString(
-              digits == Digits.YY ? time.get(digits.field) % 100 : time.get(digits.field));
+              digits == Digits.YY
+                  ? value % 100
+                  : (digits == Digits.IYYY && value <= 0) ? 1 - value : value);
       return (bare && digits != Digits.MS && digits != Digits.US)
           ? number
           : Strings.padStart(number, digits.width, '0');

@@ -75,7 +75,11 @@ public final class Typing {
     }
     if (name.equals("nullif") && arguments.size() == 2) {
       Compare equal = compare(Comparison.EQUAL, arguments.get(0), arguments.get(1));
-      return new Call(equal.left().type(), name, List.of(equal.left(), equal.right()));
+      Expr result = new Call(equal.left().type(), name, List.of(equal.left(), equal.right()));
+      Kind given = arguments.getFirst().type().kind();
+      return given == Kind.REAL
+          ? toKind(result, given)
+          : result.type().kind() == Kind.VARCHAR ? toKind(result, Kind.TEXT) : result;
     }
     if ((name.equals("greatest") || name.equals("least")) && !arguments.isEmpty()) {
       Type type = commonType(arguments, name.toUpperCase(Locale.ROOT));

@@ -19,7 +19,7 @@ final class DateTimeText {
   private static final String MONTH_NAME =
       "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?";
   private static final String REST =
-      "(?:(?:t|\\s+)(?<hour>\\d\\d?):(?<minute>\\d\\d?)(?::(?<second>\\d\\d?)(?<fraction>\\.\\d+)?)?\\s*(?<half>am|pm)?)?"
+      "(?:(?:t|\\s+)(?<hour>\\d\\d?):(?<minute>\\d\\d?)(?::(?<second>\\d\\d?)(?<fraction>\\.\\d+)?)?(?:\\s*(?<half>am|pm))?)?"
           + "(?:\\s+(?<era>bc|ad))?\\s*(?:(?<sign>[+-])(?<zoneHour>\\d\\d?)(?::?(?<zoneMinute>\\d\\d)(?::(?<zoneSecond>\\d\\d))?)?|(?<zone>[a-z][a-z0-9/_+-]*))?(?:\\s+(?<lastEra>bc|ad))?";
   private static final List<Pattern> FORMS =
       Stream.of(

@@ -20,7 +20,7 @@ final class IntervalText {
       Pattern.compile(
           "\\G\\s*(?:(?<sign>[+-]?)(?:(?<hours>\\d{1,12}):(?<minutes>\\d\\d?)(?::(?<seconds>\\d\\d?(?:\\.\\d{0,20})?))?|(?<years>\\d{1,9})-(?<months>\\d\\d?))|(?<number>"
               + NUMBER
-              + ")\\s*(?<unit>[a-z]*))(?![\\d.:])");
+              + ")\\s*(?<unit>[a-z]*))(?![\\d.:]|(?<=\\d)-)");
   private static final Pattern ISO =
       Pattern.compile(
           "p(?=.)(?:(N)y)?(?:(N)m)?(?:(N)w)?(?:(N)d)?(?:t(?:(N)h)?(?:(N)m)?(?:(N)s)?)?"
