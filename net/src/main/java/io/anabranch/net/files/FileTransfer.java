@@ -1,4 +1,5 @@
 package io.anabranch.net.files;
+import java.nio.file.Files;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
@@ -97,7 +98,10 @@ public final class FileTransfer {
     return folder.resolveSibling(folder.getFileName() + ".partial");
   }
 
-  private static Chunks.Answer read(Path folder, Chunks.Read read) {
+  /** Returns the folder of the files that a fetch has finished so far, to serve them onward. */
+public static Path finishedFiles(Path folder) { return Files.exists(folder) ? folder : partial(folder).resolve(FolderFetch.WHOLE); }
+
+private static Chunks.Answer read(Path folder, Chunks.Read read) {
     try (var file = FileChannel.open(folder.resolve(read.file()))) {
       byte[] bytes = Chunks.read(file, read.offset(), read.length());
       int checksum = Chunks.checksum(bytes);

@@ -30,6 +30,8 @@ import java.util.stream.IntStream;
  * resumed copy trusts the whole files and checks the others against the source, piece by piece.
  */
 final class FolderFetch {
+ static final String WHOLE = "whole";
+
   /** While one file waits for the disk, the other uses the network. */
   private static final int PARALLEL_FILES = 2;
 
@@ -67,7 +69,7 @@ final class FolderFetch {
     this.progress = progress;
     partial = FileTransfer.partial(folder);
     pieces = partial.resolve("pieces");
-    whole = partial.resolve("whole");
+    whole = partial.resolve(WHOLE);
     remaining = new ConcurrentLinkedQueue<>(manifest.files());
   }
 

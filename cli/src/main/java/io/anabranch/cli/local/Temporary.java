@@ -1,0 +1,71 @@
+package io.anabranch.cli.local;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.node.ClusterCredentials;
+import io.anabranch.api.config.CommandContext;
+import io.anabranch.base.DurableFiles;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.anabranch.api.config.NodeConfig;
+import java.nio.file.Path;
+import io.anabranch.base.Secrets;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+/** A local cluster for one run of the demo or the benchmark, which leaves nothing behind. */
+public final class Temporary implements CommandContext.TemporaryCluster {
+  /** Below the ports that Linux hands to outgoing connections. */
+  private static final int FIRST_PORT = 2_000;
+  private static final int LAST_PORT = 9_000;
+  private static final int ATTEMPTS = 20;
+
+  private final Path folder;
+  private final Path file;
+
+  private Temporary(Path folder) {
+    this.folder = folder;
+    file = folder.resolve(ClusterConfig.FILE_NAME);
+  }
+
+  public static Temporary start(int shards, int replicas, int nodes) {
+    try {
+      // Unlike /tmp, /var/tmp is on a disk, where fsync means something.
+      var cluster = new Temporary(Files.createTempDirectory(Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), "anabranch-"));
+      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
+      LocalCluster.up(cluster.folder, cluster.onFreePorts(shards, replicas, nodes));
+      return cluster;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override public ApiClient client() {
+    ClusterConfig config = ClusterConfig.read(file);
+    try {
+      return new ApiClient(config.catalogNodes().stream().map(NodeConfig::apiUrl).toList(), Secrets.read(config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN)), null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override public Path folder() { return folder; }
+
+  @Override public synchronized void close() {
+    if (Files.exists(file)) { new LocalCluster(ClusterConfig.read(file)).kill(); }
+    try { DurableFiles.delete(folder); } catch (IOException e) { throw new UncheckedIOException(e); }
+  }
+
+  private Shape onFreePorts(int shards, int replicas, int nodes) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      var shape = new Shape(shards, replicas, nodes, ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT), null, null);
+      try {
+        LocalCluster.requireFreePorts(shape.toFile().resolve(file));
+        return shape;
+      } catch (IOException taken) {
+        if (attempt == ATTEMPTS) { throw taken; }
+      }
+    }
+  }
+}

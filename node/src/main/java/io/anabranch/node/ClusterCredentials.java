@@ -1,0 +1,61 @@
+package io.anabranch.node;
+
+import java.util.ArrayList;
+import io.anabranch.net.tls.Authority;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.base.DurableFiles;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.anabranch.net.tls.Identity;
+import java.util.List;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.net.NodeId;
+import java.nio.file.Path;
+import io.anabranch.net.Peer;
+import io.anabranch.base.Secrets;
+import java.util.stream.Stream;
+import io.anabranch.api.ClusterStatus.NodeRole;
+import java.security.SecureRandom;
+import java.util.Base64;
+/** Writes the credentials of a cluster file. A node's folder holds only what that node may know. */
+public final class ClusterCredentials {
+  /** The first administrator's token, which only the operator and the catalog hold. */
+  public static final String ADMIN_TOKEN = "admin.token";
+  /** Reads the metrics and the state of any node, and nothing else. */
+  public static final String MONITOR_TOKEN = "monitor.token";
+  private static final int TOKEN_BYTES = 32;
+
+  private ClusterCredentials() {}
+
+  /** Creates what is missing and keeps the rest. Returns the nodes that got new credentials. */
+  public static List<NodeConfig> generate(ClusterConfig config) throws IOException {
+    var issued = new ArrayList<NodeConfig>();
+    for (NodeConfig node : config.nodes()) {
+      if (!Authority.hasIssued(identityOf(node), config.credentials(node))) {
+        issue(config, node);
+        issued.add(node);
+      }
+    }
+    return issued;
+  }
+
+  public static void issue(ClusterConfig config, NodeConfig node) throws IOException {
+    Authority authority = Authority.open(config.credentials());
+    Path folder = config.credentials(node);
+    DurableFiles.createFolder(folder);
+    Secrets.write(folder.resolve(MONITOR_TOKEN), token(config.credentials().resolve(MONITOR_TOKEN)));
+    if (node.role() == NodeRole.CATALOG) { Secrets.write(folder.resolve(ADMIN_TOKEN), token(config.credentials().resolve(ADMIN_TOKEN))); }
+    authority.issue(identityOf(node), Stream.concat(Stream.of(node.host()), node.aliases().stream()).toList(), folder);
+  }
+
+  static Identity identityOf(NodeConfig node) { return new Identity(new Peer(new NodeId(node.id()), Placement.kindOf(node)), node.generation()); }
+
+  private static String token(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      var bytes = new byte[TOKEN_BYTES];
+      new SecureRandom().nextBytes(bytes);
+      Secrets.write(file, Base64.getUrlEncoder().withoutPadding().encodeToString(bytes) + "\n");
+    }
+    return Secrets.read(file);
+  }
+}

@@ -1,0 +1,122 @@
+package io.anabranch.node;
+
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.ClusterStatus;
+import java.util.concurrent.CompletableFuture;
+import io.anabranch.api.config.ConfigException;
+import io.anabranch.net.tls.Credentials;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import io.anabranch.net.Lane;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.anabranch.base.Loop;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
+import java.util.Set;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.net.tcp.TcpTransport;
+import io.anabranch.net.Topology;
+import com.google.common.io.Closer;
+import io.anabranch.protocol.control.HealthRequests.CheckHealth;
+import io.anabranch.protocol.control.HealthRequests.Health;
+import io.anabranch.protocol.control.HealthRequests.ReplicaHealth;
+/** One running process of a cluster, put together from its entry in the cluster file. */
+public final class Node implements java.io.Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration ANNOUNCE_INTERVAL = Duration.ofSeconds(5);
+
+  private final NodeConfig config;
+  private final Closer parts = Closer.create();
+  private volatile @Nullable Service service;
+  private volatile boolean stopping;
+
+  private Node(NodeConfig config) { this.config = config; }
+
+  /** Returns once the node listens; it may not have caught up yet. A process holds one node. */
+  public static Node start(ClusterConfig cluster, NodeConfig config) throws IOException {
+    var node = new Node(config);
+    node.assemble(cluster);
+    return node;
+  }
+
+  /** Lets a restarted replica vote without the peers that it waits for, whose writes may be lost. */
+  public void acceptDataLoss(int shard) {
+    RaftGroup<?> replica = Objects.requireNonNull(service).replicas().get(shard);
+    if (replica == null) { throw new ConfigException(config.id() + " has no replica of shard " + shard); }
+    LOG.warn("Shard {} votes without waiting for its peers, on the operator's word", shard);
+    replica.overrideGate();
+  }
+
+  /** Hands over what it leads, and stops. */
+  @Override public void close() throws IOException {
+    stopping = true;
+    LOG.info("Stopping");
+    parts.close();
+    LOG.info("Stopped");
+  }
+
+  private void assemble(ClusterConfig cluster) throws IOException {
+    LOG.info("Starting {}, a {}, in {}", config.id(), Placement.kindOf(config), config.dataDir());
+    Credentials credentials = readCredentials(cluster.credentials(config));
+    var scheduler = new SystemScheduler();
+    Topology topology = Placement.of(cluster);
+    DataFolder folder = parts.register(DataFolder.open(config, topology));
+    Loop chores = scheduler.loop("chores");
+    parts.register(chores::close);
+    var transport = new TcpTransport(credentials, folder.addressBook(cluster, chores), topology, scheduler);
+    parts.register(transport::close);
+    transport.serve(Topology.NODE_GROUP, CheckHealth.class, Set.of(NodeKind.CATALOG), (_, _) -> CompletableFuture.completedFuture(health()));
+    transport.listen(config.listenAddress(config.port()));
+    var runtime = new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);
+    if (config.generation() > 1) { announce(runtime, chores); }
+    service = parts.register(startService(runtime));
+    parts.register(new Monitor(runtime, this::status));
+    LOG.info("Listening on {}:{}", config.bind(), config.port());
+  }
+
+  private static Service startService(NodeRuntime runtime) throws IOException {
+    return switch (runtime.config().role()) {
+      case SHARD -> ShardService.start(runtime);
+      case GATEWAY -> GatewayService.start(runtime);
+      case CATALOG -> CatalogService.start(runtime);
+    };
+  }
+
+  private Credentials readCredentials(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) { throw new ConfigException(folder + " is missing. Run 'anabranch config credentials', and copy it to this machine."); }
+    Credentials credentials = Credentials.read(folder);
+    if (!credentials.identity().equals(ClusterCredentials.identityOf(config))) {
+      throw new ConfigException(folder + " is for another node, role or generation than the cluster file gives " + config.id());
+    }
+    return credentials;
+  }
+
+  /** A replacement keeps telling everyone where it is, since their cluster files may be older. */
+  private static void announce(NodeRuntime runtime, Loop loop) {
+    runtime.cluster().nodes().forEach(node -> runtime.transport().connect(new NodeId(node.id()), Lane.CONTROL));
+    loop.schedule(ANNOUNCE_INTERVAL, () -> announce(runtime, loop));
+  }
+
+  private Health health() {
+    long pid = ProcessHandle.current().pid();
+    Service current = service;
+    if (current == null || stopping) { return new Health(pid, config.dataDir().toString(), stopping ? "stopping" : "starting", List.of()); }
+    var replicas = current.replicas().entrySet().stream().map(replica -> new ReplicaHealth(replica.getKey(), replica.getValue().status().role() == RaftStatus.Role.LEADER)).toList();
+    return new Health(pid, config.dataDir().toString(), current.problem().orElse(null), replicas);
+  }
+
+  private ClusterStatus.Node status() {
+    Health health = health();
+    return new ClusterStatus.Node(config.id(), config.cluster(), config.role(), health.pid(), health.dataDir(), health.problem() == null,
+        health.replicas().stream().map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader())).toList(), health.problem());
+  }
+}

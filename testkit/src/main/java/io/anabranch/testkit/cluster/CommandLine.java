@@ -1,0 +1,52 @@
+package io.anabranch.testkit.cluster;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import java.io.UncheckedIOException;
+/** Runs the real command line as a process of its own, from the classes of the running test. */
+public final class CommandLine {
+  private static final Duration PATIENCE = Duration.ofMinutes(6);
+
+  private CommandLine() {}
+
+  /** Prepares a command, for a test that needs the process itself. */
+  public static ProcessBuilder prepare(Map<String, String> environment, List<String> arguments) {
+    var command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "io.anabranch.cli.Main"));
+    command.addAll(arguments);
+    var builder = new ProcessBuilder(command);
+    builder.environment().keySet().removeIf(name -> name.startsWith("ANABRANCH_"));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().putAll(environment);
+    return builder;
+  }
+
+  public static Outcome run(Map<String, String> environment, List<String> arguments) {
+    try {
+      Process process = prepare(environment, arguments).start();
+      var output = drain(process.getInputStream());
+      var errors = drain(process.getErrorStream());
+      if (!process.waitFor(PATIENCE)) {
+        process.destroyForcibly();
+        throw new AssertionError(arguments + " did not end");
+      }
+      return new Outcome(process.exitValue(), output.join(), errors.join());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new AssertionError("interrupted", e);
+    }
+  }
+
+  private static CompletableFuture<String> drain(java.io.InputStream stream) {
+    return CompletableFuture.supplyAsync(() -> {
+      try (stream) { return new String(stream.readAllBytes(), StandardCharsets.UTF_8); } catch (IOException e) { throw new UncheckedIOException(e); }
+    }, Thread.ofPlatform().daemon()::start);
+  }
+}

@@ -1,0 +1,30 @@
+package io.anabranch.testkit.cluster;
+
+import io.anabranch.base.DurableFiles;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
+import static org.awaitility.Awaitility.await;
+/** A step at which the first node to reach it will crash or freeze. Closing it thaws the node. */
+public final class Failpoint implements AutoCloseable {
+  private final Path armed;
+  private final Path reached;
+
+  Failpoint(Path folder, String name, String action) throws IOException {
+    armed = folder.resolve(name);
+    reached = folder.resolve(name + ".reached");
+    DurableFiles.write(armed, action.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Returns the process that got there. */
+  public long awaitReached() {
+    return Long.parseLong(await("failpoint " + armed.getFileName()).atMost(TestCluster.PATIENCE).pollInterval(Duration.ofMillis(10)).until(() -> Files.exists(reached) ? Files.readString(reached) : "", text -> text.matches("\\d+")));
+  }
+
+  @Override public void close() throws IOException {
+    Files.deleteIfExists(armed);
+    Files.deleteIfExists(reached);
+  }
+}
