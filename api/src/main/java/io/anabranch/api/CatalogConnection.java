@@ -9,13 +9,13 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +27,9 @@ final class CatalogConnection {
 
   /** Longer than the server works on any one request. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(8);
+
+  /** A frozen replica accepts connections, so each gets a short first try. */
+  private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private final List<URI> servers;
@@ -50,16 +53,17 @@ final class CatalogConnection {
         Endpoint.PREFIX
             + endpoint.path().replace("{name}", URLEncoder.encode(name, UTF_8).replace("+", "%20"));
     long deadline = System.nanoTime() + patience.toNanos();
-    while (true) {
+    for (Duration timeout = FIRST_READ_TIMEOUT; ; timeout = READ_TIMEOUT) {
       String failure = "no server is configured";
       for (int tried = 0; tried < servers.size(); tried++) {
         URI server = servers.get(Math.floorMod(preferred.get(), servers.size()));
         try {
-          return exchange(server.resolve(path), endpoint, request, requestId);
-        } catch (SSLHandshakeException e) {
-          throw new ApiException(
-              Problem.Kind.FAILED, "cannot trust " + server + ": " + e.getMessage());
+          return exchange(server.resolve(path), endpoint, request, requestId, timeout);
         } catch (IOException e) {
+          if (e.getCause() instanceof CertificateException) {
+            throw new ApiException(
+                Problem.Kind.FAILED, "cannot trust " + server + ": " + e.getMessage());
+          }
           failure = server + ": " + e.getMessage();
         }
         preferred.incrementAndGet();
@@ -72,14 +76,15 @@ final class CatalogConnection {
     }
   }
 
-  private <Q, R> R exchange(URI uri, Endpoint<Q, R> endpoint, Q request, String requestId)
+  private <Q, R> R exchange(
+      URI uri, Endpoint<Q, R> endpoint, Q request, String requestId, Duration timeout)
       throws IOException {
     var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && http instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(tls.getSocketFactory());
     }
     http.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
-    http.setReadTimeout((int) READ_TIMEOUT.toMillis());
+    http.setReadTimeout((int) timeout.toMillis());
     http.setInstanceFollowRedirects(false);
     http.setRequestMethod(endpoint.method().name());
     http.setRequestProperty("Authorization", "Bearer " + token);
