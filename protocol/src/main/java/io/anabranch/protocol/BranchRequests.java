@@ -48,6 +48,12 @@ public final class BranchRequests {
   /** Finds a branch that answers queries, or fails with 3D000. */
   public record Resolve(String name) implements Request<DatabaseId> {}
 
+  /** Lists the branches that answer queries. */
+  public record ListNames() implements Request<Names> {}
+
+  /** The names of branches. */
+  public record Names(List<String> names) {}
+
   /** Lists misfits. */
   public record ListMisfits(DatabaseId branch, int limit) implements Request<Misfit.Listing> {}
 

@@ -1,0 +1,209 @@
+package io.anabranch.branching;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.BranchDatabase;
+import io.anabranch.branching.branch.BranchDraft;
+import io.anabranch.branching.branch.Overlay;
+import io.anabranch.branching.feed.Feeder;
+import io.anabranch.branching.feed.MirrorHost;
+import io.anabranch.branching.feed.ProductionLink;
+import io.anabranch.branching.feed.SeedCopier;
+import io.anabranch.branching.mirror.MirrorCommand;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.mirror.MirrorMachine;
+import io.anabranch.branching.support.Handlers;
+import io.anabranch.branching.support.Waiters;
+import io.anabranch.branching.verify.Verifier;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A shard of the branch cluster: one mirror of its production shard, and every branch. */
+public final class BranchRole implements ShardRole {
+  /** What one branch may write on one shard, so that it cannot fill the disk that all share. */
+  private static final long MAX_OWN_ROWS = 2_000_000;
+
+  private static final long MAX_OWN_BYTES = 2L << 30;
+  private static final long BYTES_BETWEEN_DISK_CHECKS = 16L << 20;
+
+  /** What runs while this replica leads. */
+  record Leadership(Feeder feeder, Verifier verifier) {}
+
+  private final MirrorHost host;
+  private final ProductionLink production;
+  private final SeedCopier copier;
+  private final Handlers handlers;
+  private final Map<DatabaseId, Long> uncheckedBytes = new HashMap<>();
+  private @Nullable MirrorData data;
+  private @Nullable Leadership leadership;
+
+  public BranchRole(ShardHost shard, Transport transport, Topology topology) {
+    host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
+    production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
+    copier = new SeedCopier(shard, transport, topology.branch().get(shard.shard()));
+    handlers = new Handlers(shard, transport);
+    new BranchService(host, copier, this::leadership).register(handlers);
+  }
+
+  private MirrorData data() {
+    if (data == null) {
+      throw new CallException.NotDelivered("the shard is starting");
+    }
+    return data;
+  }
+
+  private Leadership leadership() {
+    if (leadership == null) {
+      throw new CallException.NotLeader(null);
+    }
+    return leadership;
+  }
+
+  private MirrorMachine machine() {
+    return new MirrorMachine(data());
+  }
+
+  @Override
+  public void load() {
+    data = new MirrorData(host.shard().store());
+    copier.follow(data.mirror().seed());
+  }
+
+  @Override
+  public @Nullable Database database(DatabaseId id) {
+    Branch branch = data().branch(id);
+    return branch == null ? null : new BranchDatabase(branch);
+  }
+
+  @Override
+  public long position(DatabaseId id) {
+    Branch branch = data().branch(id);
+    return branch == null ? 0 : data().applied(branch).position();
+  }
+
+  @Override
+  public void admit(DatabaseId id, long bytes) {
+    Overlay overlay = data().started(id).overlay();
+    Store store = data().store();
+    boolean checkDisk = uncheckedBytes.merge(id, bytes, Long::sum) >= BYTES_BETWEEN_DISK_CHECKS;
+    if (overlay.count(store) >= MAX_OWN_ROWS
+        || (checkDisk
+            && overlay.trees().stream().mapToLong(store::diskBytes).sum() >= MAX_OWN_BYTES)) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "this branch has written as much as it may",
+          "A branch may write %,d rows or %d GB on each shard."
+              .formatted(MAX_OWN_ROWS, MAX_OWN_BYTES >> 30),
+          "Discard its own rows with: anabranch branch reset");
+    }
+    if (checkDisk) {
+      uncheckedBytes.remove(id);
+    }
+  }
+
+  @Override
+  public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
+    Branch branch = data().branch(id);
+    if (branch != null) {
+      branch.write(batch, data().store(), changes);
+    }
+    return position(id);
+  }
+
+  @Override
+  public long mark(Batch batch, long cutId, long epochMillis) {
+    throw new UnsupportedOperationException("cuts are made in production");
+  }
+
+  @Override
+  public void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
+    machine()
+        .edit(
+            batch,
+            id,
+            branch ->
+                branch.beginSwitch(
+                    plan.change(),
+                    Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor")));
+  }
+
+  @Override
+  public void cancelSwitch(Batch batch, DatabaseId id, long epochMillis) {
+    machine().edit(batch, id, BranchDraft::cancelSwitch);
+  }
+
+  @Override
+  public long swap(Batch batch, DatabaseId id, long epochMillis) {
+    machine().edit(batch, id, BranchDraft::swap);
+    return position(id);
+  }
+
+  @Override
+  public Set<TreeId> requires(Bytes bytes) {
+    MirrorCommand command = MirrorCommand.decode(bytes);
+    Set<TreeId> trees = machine().requires(command);
+    if (command instanceof MirrorCommand.AdoptSeed && !trees.isEmpty()) {
+      copier.adoptionDue();
+    }
+    return trees;
+  }
+
+  @Override
+  public void apply(Batch batch, Bytes bytes) {
+    MirrorCommand command = MirrorCommand.decode(bytes);
+    machine().apply(batch, command);
+    if (command instanceof MirrorCommand.Drop(DatabaseId id)) {
+      uncheckedBytes.remove(id);
+    }
+  }
+
+  @Override
+  public void applied() {
+    copier.follow(data().mirror().seed());
+    if (leadership != null) {
+      leadership.feeder().stateChanged();
+    }
+    host.waiters().check();
+  }
+
+  @Override
+  public void startLeading() {
+    Feeder feeder = new Feeder(host, production, copier);
+    leadership = new Leadership(feeder, new Verifier(host, production, feeder));
+    feeder.start();
+  }
+
+  @Override
+  public void stopLeading() {
+    if (leadership != null) {
+      leadership.feeder().stop();
+      leadership = null;
+      host.waiters().check();
+    }
+  }
+
+  @Override
+  public void close() {
+    stopLeading();
+    handlers.close();
+    copier.close();
+  }
+}

@@ -1,0 +1,227 @@
+package io.anabranch.branching;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.feed.Feeder;
+import io.anabranch.branching.feed.Freshness;
+import io.anabranch.branching.feed.MirrorHost;
+import io.anabranch.branching.feed.SeedCopier;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.mirror.BranchEntry;
+import io.anabranch.branching.mirror.MirrorCommand;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.read.TableMisfits;
+import io.anabranch.branching.support.Handlers;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.store.Snapshot;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Answers the catalog and the gateways on a branch shard's leader. */
+final class BranchService {
+  private static final Set<NodeKind> CATALOG = Set.of(NodeKind.CATALOG);
+  private static final Set<NodeKind> CATALOG_AND_GATEWAYS =
+      Set.of(NodeKind.CATALOG, NodeKind.BRANCH_GATEWAY);
+  private static final int MAX_MISFITS_LISTED = 10_000;
+  private final MirrorHost host;
+  private final SeedCopier copier;
+  private final Supplier<BranchRole.Leadership> leadership;
+
+  BranchService(MirrorHost host, SeedCopier copier, Supplier<BranchRole.Leadership> leadership) {
+    this.host = host;
+    this.copier = copier;
+    this.leadership = leadership;
+  }
+
+  void register(Handlers handlers) {
+    handlers.serve(BranchRequests.KeepMirror.class, CATALOG, this::keepMirror);
+    handlers.serve(
+        BranchRequests.ReleaseMirror.class,
+        CATALOG,
+        release -> log(new MirrorCommand.Want(release.step(), false)));
+    handlers.serve(
+        BranchRequests.CreateAt.class,
+        CATALOG,
+        create ->
+            log(
+                new MirrorCommand.Order(
+                    create.branch(),
+                    create.step(),
+                    create.name(),
+                    new BranchEntry.CutOrder(create.cutId(), true, create.paused()))));
+    handlers.serve(
+        BranchRequests.PauseAt.class,
+        CATALOG,
+        pause ->
+            log(
+                new MirrorCommand.Order(
+                    pause.branch(),
+                    pause.step(),
+                    null,
+                    new BranchEntry.CutOrder(pause.cutId(), false, true))));
+    handlers.serve(
+        BranchRequests.Resume.class,
+        CATALOG,
+        resume -> log(new MirrorCommand.Resume(resume.branch(), resume.step())));
+    handlers.serve(
+        BranchRequests.Reset.class,
+        CATALOG,
+        reset -> log(new MirrorCommand.Reset(reset.branch(), reset.step())));
+    handlers.serve(
+        BranchRequests.Drop.class, CATALOG, drop -> log(new MirrorCommand.Drop(drop.branch())));
+    handlers.serveAsLeader(BranchRequests.Await.class, CATALOG, this::await);
+    handlers.serveAsLeader(BranchRequests.Inspect.class, CATALOG, _ -> inspect());
+    handlers.serveAsLeader(BranchRequests.ListMisfits.class, CATALOG, this::misfits);
+    handlers.serveAsLeader(
+        BranchRequests.Verify.class, CATALOG, verify -> leadership.get().verifier().watch(verify));
+    handlers.serveAsLeader(
+        BranchRequests.Resolve.class,
+        CATALOG_AND_GATEWAYS,
+        resolve -> CompletableFuture.completedFuture(resolve(resolve.name())));
+    handlers.serveAsLeader(
+        BranchRequests.ListNames.class,
+        CATALOG_AND_GATEWAYS,
+        _ ->
+            CompletableFuture.completedFuture(
+                new BranchRequests.Names(started().map(BranchEntry::name).sorted().toList())));
+  }
+
+  private CompletableFuture<Done> log(MirrorCommand command) {
+    return host.shard().propose(command.encode()).thenApply(_ -> Done.DONE);
+  }
+
+  private Stream<BranchEntry> started() {
+    return host.data().entries().stream().filter(entry -> entry.branch() != null);
+  }
+
+  private DatabaseId resolve(String name) {
+    return started()
+        .filter(entry -> entry.name().equals(name))
+        .map(BranchEntry::id)
+        .max(Comparator.comparingLong(DatabaseId::value))
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist".formatted(name)));
+  }
+
+  private CompletableFuture<BranchRequests.MirrorReport> keepMirror(
+      BranchRequests.KeepMirror keep) {
+    CompletableFuture<?> kept =
+        keep.step() > host.data().mirror().step()
+            ? log(new MirrorCommand.Want(keep.step(), true))
+            : host.shard().confirmLeadership();
+    return kept.thenCompose(
+            _ -> host.waiters().until(this::seeded, Duration.ofMillis(keep.waitMillis())))
+        .thenApply(_ -> mirrorReport());
+  }
+
+  private boolean seeded() {
+    return host.data().mirror().tables() != null && host.data().mirror().seed() == null;
+  }
+
+  private BranchRequests.MirrorReport mirrorReport() {
+    Feeder feeder = leadership.get().feeder();
+    MirrorState.Seed seed = host.data().mirror().seed();
+    LogTail applied = host.data().feed().applied();
+    long bytes =
+        seed != null
+            ? seed.checkpoint().manifest().totalBytes()
+            : seeded() ? diskBytes(host.data().tables().current().trees()) : 0;
+    return new BranchRequests.MirrorReport(
+        seeded(),
+        seed == null ? bytes : copier.bytesCopied(),
+        bytes,
+        applied.position(),
+        feeder.freshness().productionPosition(applied),
+        feeder.problem() != null ? feeder.problem() : copier.failure());
+  }
+
+  private CompletableFuture<BranchRequests.BranchReport> await(BranchRequests.Await await) {
+    BooleanSupplier reached =
+        () -> {
+          BranchEntry entry = host.data().entry(await.branch());
+          return entry == null
+              || (entry.order() == null
+                  && (entry.branch() == null
+                      || host.data().applied(entry.branch()).position() >= await.position()));
+        };
+    return host.waiters()
+        .until(reached, Duration.ofMillis(await.waitMillis()))
+        .thenCompose(_ -> {
+          BranchEntry entry = host.data().entry(await.branch());
+          if (entry == null) {
+            throw MirrorData.noSuchBranch();
+          }
+          return offLoop(reporter(entry));
+        });
+  }
+
+  private CompletableFuture<BranchRequests.ShardReport> inspect() {
+    BranchRequests.MirrorReport mirror = mirrorReport();
+    Set<TreeId> trees = new HashSet<>(host.data().store().forest().trees().keySet());
+    host.data().store().forest().freezes().values().forEach(trees::addAll);
+    long diskBytes = diskBytes(trees);
+    var reporters = host.data().entries().stream().map(this::reporter).toList();
+    return offLoop(store ->
+        new BranchRequests.ShardReport(
+            mirror, reporters.stream().map(reporter -> reporter.apply(store)).toList(), diskBytes));
+  }
+
+  /** Reads positions now, and leaves the counting of rows for a snapshot. */
+  private java.util.function.Function<StoreReader, BranchRequests.BranchReport> reporter(
+      BranchEntry entry) {
+    Freshness freshness = leadership.get().feeder().freshness();
+    Branch branch = entry.branch();
+    long production = freshness.productionPosition(host.data().feed().applied());
+    if (branch == null) {
+      return _ ->
+          new BranchRequests.BranchReport(
+              entry.id(), BranchRequests.Feeding.AWAITING_CUT, 0, 0, 0, 0, production, 0, 0, 0);
+    }
+    LogTail applied = host.data().applied(branch);
+    long lagMillis = freshness.lagMillis(applied, branch.hold() == null);
+    return store ->
+        new BranchRequests.BranchReport(
+            entry.id(),
+            entry.order() != null ? BranchRequests.Feeding.AWAITING_CUT : branch.feeding(),
+            branch.cutId(),
+            branch.schema().version(),
+            branch.startPosition(),
+            applied.position(),
+            production,
+            lagMillis,
+            TableMisfits.list(branch.misfits(store), 0).count(),
+            branch.overlay().count(store));
+  }
+
+  private CompletableFuture<Misfit.Listing> misfits(BranchRequests.ListMisfits list) {
+    Branch branch = host.data().started(list.branch());
+    return offLoop(store ->
+        TableMisfits.list(branch.misfits(store), Math.min(list.limit(), MAX_MISFITS_LISTED)));
+  }
+
+  private long diskBytes(Set<TreeId> trees) {
+    return trees.stream().mapToLong(host.data().store()::diskBytes).sum();
+  }
+
+  private <T> CompletableFuture<T> offLoop(java.util.function.Function<StoreReader, T> read) {
+    Snapshot snapshot = host.data().store().snapshot();
+    return host.scheduler()
+        .offload(() -> read.apply(snapshot))
+        .whenComplete((_, _) -> snapshot.close());
+  }
+}

@@ -1,0 +1,145 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.read.TableMisfits;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.store.Batch;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One branch on one shard. It reads its hold if it has one, and otherwise what is fed.
+ *
+ * @param cutId the last cut at which it started or paused
+ * @param fed complete trees that follow the mirror, or null if the branch's schema has none
+ * @param catchUp trees that are being built to follow the mirror, and will be the fed ones
+ */
+public record Branch(
+    long startPosition,
+    long cutId,
+    boolean paused,
+    SwitchPlan.Anchor anchor,
+    Overlay overlay,
+    @Nullable Base fed,
+    @Nullable Hold hold,
+    @Nullable Base catchUp,
+    @Nullable Pending pending) {
+  /**
+   * A schema switch under way.
+   *
+   * @param base null until the mirror has reached the anchor's version
+   * @param live whether the base follows the mirror, and so ends the hold
+   */
+  public record Pending(
+      SchemaChange change,
+      SwitchPlan.Anchor anchor,
+      Overlay overlay,
+      @Nullable Base base,
+      boolean live) {}
+
+  public Schema schema() {
+    return overlay.rows().schema();
+  }
+
+  public Base base() {
+    return hold != null ? hold.base() : Objects.requireNonNull(fed, "neither held nor fed");
+  }
+
+  public Trees baseTrees(StoreReader store) {
+    return hold != null ? hold.trees(store) : Trees.live(store);
+  }
+
+  public BranchRequests.Feeding feeding() {
+    if (paused) {
+      return BranchRequests.Feeding.PAUSED;
+    }
+    if (hold == null) {
+      return BranchRequests.Feeding.LIVE;
+    }
+    return catchUp != null
+        ? BranchRequests.Feeding.CATCHING_UP
+        : BranchRequests.Feeding.NEEDS_REBASE;
+  }
+
+  /** Returns the trees of the forest that are in use, and so complete. */
+  public Set<TreeId> completeTrees() {
+    Set<TreeId> trees = overlay.trees();
+    if (fed != null) {
+      trees.addAll(fed.trees());
+    }
+    if (hold != null) {
+      trees.addAll(hold.unfrozen(hold.base()));
+    }
+    return trees;
+  }
+
+  /** Returns the trees that only the pending switch uses. */
+  public Set<TreeId> switchTrees() {
+    if (pending == null) {
+      return Set.of();
+    }
+    Set<TreeId> trees = pending.overlay().trees();
+    if (pending.base() != null) {
+      trees.addAll(
+          pending.live() || hold == null ? pending.base().trees() : hold.unfrozen(pending.base()));
+    }
+    trees.removeAll(completeTrees());
+    return trees;
+  }
+
+  public Set<TreeId> trees() {
+    Set<TreeId> trees = completeTrees();
+    trees.addAll(switchTrees());
+    if (catchUp != null) {
+      trees.addAll(catchUp.trees());
+    }
+    return trees;
+  }
+
+  public List<TableMisfits> misfits(StoreReader store) {
+    List<TableMisfits> misfits = new ArrayList<>();
+    for (Table table : schema().tables()) {
+      BaseTable base = base().tables().get(table.id());
+      if (base != null) {
+        misfits.add(base.misfits(table, baseTrees(store)));
+      }
+    }
+    return misfits;
+  }
+
+  /** Applies a commit made on the branch. Only the overlay is written. */
+  public void write(Batch batch, StoreReader store, List<RowChange> changes) {
+    Trees trees = baseTrees(store);
+    for (RowChange change : changes) {
+      TreeId rows = overlay.rows().placement(change.table()).rows();
+      Bytes before = batch.get(rows, change.key());
+      if (before != null || change.after() != null) {
+        batch.write(rows, change.key(), before, change.after());
+      }
+      BaseTable base = base().tables().get(change.table());
+      if (base != null) {
+        TreeId hidden = overlay.hidden(change.table());
+        for (Bytes sourceKey : base.sourceKeys(change.key(), trees)) {
+          hide(batch, hidden, sourceKey);
+        }
+      }
+    }
+  }
+
+  static void hide(Batch batch, TreeId hidden, Bytes sourceKey) {
+    if (batch.get(hidden, sourceKey) == null) {
+      batch.write(hidden, sourceKey, null, Bytes.EMPTY);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** A branch on one shard, as transactions see it. */
+public record BranchDatabase(Branch branch) implements Database {
+  @Override
+  public Schema schema() {
+    return branch.schema();
+  }
+
+  @Override
+  public TableReader table(TableId table, StoreReader store) {
+    return OverlaidReader.open(
+        table, branch.overlay(), branch.base(), branch.baseTrees(store), store);
+  }
+
+  @Override
+  public TableReader shadow(TableId table, StoreReader store) {
+    return new PendingView(branch, store).table(table);
+  }
+
+  @Override
+  public boolean hasMisfits(TableId table, StoreReader store) {
+    BaseTable base = branch.base().tables().get(table);
+    return base != null && base.misfits(schema().table(table), branch.baseTrees(store)).any();
+  }
+
+  @Override
+  public boolean switchPlanned() {
+    return branch.pending() != null && branch.pending().base() != null;
+  }
+
+  @Override
+  public Set<TreeId> switchTrees() {
+    return branch.switchTrees();
+  }
+
+  @Override
+  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+    return new PendingView(branch, store).misfits(limit);
+  }
+
+  @Override
+  public List<SwitchRequests.TableSize> sizes(Store store) {
+    List<SwitchRequests.TableSize> sizes = new ArrayList<>();
+    for (SwitchRequests.TableSize own : branch.overlay().rows().sizes(store)) {
+      BaseTable base = branch.base().tables().get(own.table());
+      sizes.add(
+          base == null
+              ? own
+              : new SwitchRequests.TableSize(
+                  own.table(),
+                  own.rows() + branch.baseTrees(store).open(base.placement().rows()).count(),
+                  own.diskBytes()
+                      + base.placement().trees().stream().mapToLong(store::diskBytes).sum()));
+    }
+    return sizes;
+  }
+}

@@ -1,0 +1,251 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.store.FreezeId;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A branch's next state, while one command is applied.
+ *
+ * <p>A branch is fed or held. It is held by a pause, and by any change under it (production's swap,
+ * a new seed) that its trees cannot follow as they are. A held branch that is not paused builds
+ * trees that can, and is fed again when they are complete; if its schema cannot be derived from
+ * production's at all, it stays held until a rebase.
+ */
+public final class BranchDraft {
+  private final Workbench bench;
+  private final Branch original;
+  private long startPosition;
+  private long cutId;
+  private boolean paused;
+  private SwitchPlan.Anchor anchor;
+  private Overlay overlay;
+  private @Nullable Base fed;
+  private @Nullable Hold hold;
+  private Branch.@Nullable Pending pending;
+
+  public BranchDraft(Workbench bench, Branch branch) {
+    this.bench = bench;
+    original = branch;
+    startPosition = branch.startPosition();
+    cutId = branch.cutId();
+    paused = branch.paused();
+    anchor = branch.anchor();
+    overlay = branch.overlay();
+    fed = branch.fed();
+    hold = branch.hold();
+    pending = branch.pending();
+  }
+
+  /** Returns a branch with the mirror's schema and no edits. It needs no tree to be built. */
+  public static Branch unedited(Workbench bench, Tables mirror) {
+    SwitchPlan.Anchor anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE);
+    Base base = bench.planLive(mirror, anchor, mirror.schema(), Map.of()).orElseThrow();
+    return new Branch(
+        0,
+        0,
+        false,
+        anchor,
+        Overlay.create(bench.draft(), mirror.schema()),
+        base,
+        null,
+        null,
+        null);
+  }
+
+  public void startAt(long cut, LogTail marker) {
+    cutId = cut;
+    startPosition = marker.position();
+  }
+
+  /** Pauses at a marker. A branch that is held is not at the marker, and lets the cut pass. */
+  public void pauseAt(long cut, LogTail marker, Tables mirror) {
+    if (hold == null) {
+      hold(marker, mirror);
+      paused = true;
+      cutId = cut;
+    }
+  }
+
+  public void resume() {
+    paused = false;
+  }
+
+  public void reset() {
+    overlay = Overlay.create(bench.draft(), overlay.rows().schema());
+    if (pending != null) {
+      beginSwitch(pending.change(), pending.anchor());
+    }
+  }
+
+  public void beginSwitch(SchemaChange change, SwitchPlan.Anchor next) {
+    pending = new Branch.Pending(change, next, overlay.shadow(bench.draft(), change), null, false);
+  }
+
+  public void cancelSwitch() {
+    pending = null;
+  }
+
+  public void swap() {
+    Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
+    Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
+    overlay = new Overlay(done.overlay().rows().promote(bench.draft()), done.overlay().hidden());
+    anchor = done.anchor();
+    fed = done.live() ? base : null;
+    hold = done.live() ? null : Objects.requireNonNull(hold).withBase(base);
+    pending = null;
+  }
+
+  /** Feeds the branch from the trees that it was waiting for. */
+  public void caughtUp() {
+    fed = original.catchUp();
+  }
+
+  /** Holds the branch at a position after which its trees no longer follow the mirror. */
+  public void detach(LogTail at, Tables mirror) {
+    if (hold == null) {
+      hold(at, mirror);
+    }
+    fed = null;
+  }
+
+  /** Follows production's swap, which comes just after the given position. */
+  public void follow(SchemaChange change, LogTail before, Tables old, Tables mirror) {
+    Base base = fed;
+    if (base == null) {
+      return;
+    }
+    Optional<Base> next =
+        bench
+            .planLive(mirror, anchor, overlay.rows().schema(), untouched(base, change))
+            .flatMap(planned -> withoutBuilding(base, planned, change, mirror));
+    if (next.isPresent() && pendingCanFollow(mirror)) {
+      fed = next.get();
+    } else {
+      detach(before, old);
+    }
+  }
+
+  /** A switch under way must always have rows to build from: live ones, or else a hold's. */
+  private boolean pendingCanFollow(Tables mirror) {
+    long version = mirror.schema().version();
+    return pending == null
+        || version < pending.anchor().productionVersion()
+        || bench
+            .history()
+            .mappings(version, pending.anchor(), pending.overlay().rows().schema())
+            .isPresent();
+  }
+
+  private Optional<Base> withoutBuilding(
+      Base base, Base planned, SchemaChange change, Tables mirror) {
+    Map<TableId, BaseTable> tables = new HashMap<>(planned.tables());
+    for (TableChange table : change.tables()) {
+      BaseTable wanted = tables.get(table.id());
+      BaseTable present = base.tables().get(table.id());
+      if (wanted != null && !bench.complete().containsAll(wanted.placement().trees())) {
+        Optional<BaseTable> carried =
+            present != null && table instanceof TableChange.Altered altered
+                ? Repointing.across(bench, present, altered, mirror.placement(table.id()).rows())
+                : Optional.empty();
+        if (carried.isEmpty()) {
+          return Optional.empty();
+        }
+        tables.put(table.id(), carried.get());
+      }
+    }
+    return Optional.of(new Base(planned.productionVersion(), tables));
+  }
+
+  /** Plans whatever the changes call for, against the mirror as it now is. */
+  public Branch finish(Tables mirror) {
+    Base catchUp = null;
+    if (fed == null) {
+      Base planned = bench.planLive(mirror, anchor, overlay.rows().schema(), Map.of()).orElse(null);
+      if (planned != null && bench.complete().containsAll(planned.trees())) {
+        fed = planned;
+      } else if (!paused) {
+        catchUp = planned;
+      }
+    }
+    if (fed != null && !paused) {
+      hold = null;
+    }
+    Branch next =
+        new Branch(
+            startPosition,
+            cutId,
+            paused,
+            anchor,
+            overlay,
+            fed,
+            hold,
+            catchUp,
+            pending == null ? null : plan(pending, mirror));
+    HiddenKeys.carryOver(bench, original, next);
+    return next;
+  }
+
+  private Branch.Pending plan(Branch.Pending change, Tables mirror) {
+    Schema schema = change.overlay().rows().schema();
+    Optional<Base> live = Optional.empty();
+    Optional<Base> held = Optional.empty();
+    if (mirror.schema().version() >= change.anchor().productionVersion()) {
+      if (!paused) {
+        live = bench.planLive(mirror, change.anchor(), schema, keptBy(change, fed));
+      }
+      if (live.isEmpty() && hold != null) {
+        held =
+            bench.plan(
+                hold.placer(bench.draft()),
+                hold.mirror(),
+                change.anchor(),
+                schema,
+                keptBy(change, hold.base()));
+      }
+    }
+    return new Branch.Pending(
+        change.change(),
+        change.anchor(),
+        change.overlay(),
+        live.orElse(held.orElse(null)),
+        live.isPresent());
+  }
+
+  private Map<TableId, BaseTable> keptBy(Branch.Pending change, @Nullable Base base) {
+    return base == null || change.anchor().productionVersion() != anchor.productionVersion()
+        ? Map.of()
+        : untouched(base, change.change());
+  }
+
+  private static Map<TableId, BaseTable> untouched(Base base, SchemaChange change) {
+    Map<TableId, BaseTable> tables = new HashMap<>(base.tables());
+    change.tables().forEach(table -> tables.remove(table.id()));
+    return tables;
+  }
+
+  /**
+   * Freezes what the branch reads, and all of production's rows, so that it can still be altered.
+   */
+  private void hold(LogTail at, Tables mirror) {
+    Base base = Objects.requireNonNull(fed);
+    Set<TreeId> trees = base.trees();
+    mirror.placements().values().forEach(placement -> trees.add(placement.rows()));
+    Map<TreeId, TreeDef> frozen = new HashMap<>(bench.store().forest().trees());
+    frozen.keySet().retainAll(trees);
+    hold = new Hold(new FreezeId(bench.draft().newId()), at, mirror, frozen, base);
+  }
+}

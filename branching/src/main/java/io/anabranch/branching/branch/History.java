@@ -1,0 +1,64 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchPlan;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+
+/**
+ * Production's schema changes that this mirror has seen, each under the version that it started
+ * from.
+ */
+public record History(NavigableMap<Long, SchemaChange> changes) {
+  /** Returns the net change from one version to a later one. */
+  SchemaChange between(long from, long to) {
+    return changes.subMap(from, to).values().stream().reduce(SchemaChange.NONE, SchemaChange::then);
+  }
+
+  /**
+   * Returns, for each table of a branch that production has at a version, how production's rows
+   * become the branch's. Changes made after the branch's anchor are undone on the row; if one
+   * cannot be, there is no answer.
+   */
+  Optional<Map<TableId, RowMapping>> mappings(
+      long version, SwitchPlan.Anchor anchor, Schema branch) {
+    long anchored = anchor.productionVersion();
+    SchemaChange forward =
+        version < anchored ? between(version, anchored).then(anchor.edits()) : anchor.edits();
+    Collection<SchemaChange> undone =
+        version > anchored ? changes.subMap(anchored, version).values() : List.of();
+    Map<TableId, RowMapping> mappings = new HashMap<>();
+    for (Table table : branch.tables()) {
+      TableChange edit = forward.find(table.id()).orElse(null);
+      List<TableChange> later =
+          undone.stream().flatMap(change -> change.find(table.id()).stream()).toList();
+      if (edit instanceof TableChange.Created
+          || !later.stream().allMatch(TableChange.Altered.class::isInstance)) {
+        continue;
+      }
+      RowMapping mapping =
+          edit instanceof TableChange.Altered altered
+              ? altered.rows()
+              : RowMapping.identity(table.layout());
+      for (TableChange change : later) {
+        TableChange.Altered altered = (TableChange.Altered) change;
+        Optional<RowMapping.Inverse> inverse = altered.rows().inverse(altered.before());
+        if (inverse.isEmpty()) {
+          return Optional.empty();
+        }
+        mapping = inverse.get().rows().then(mapping);
+      }
+      mappings.put(table.id(), mapping);
+    }
+    return Optional.of(mappings);
+  }
+}

@@ -1,0 +1,64 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.Placer;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.store.FreezeId;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A branch that stands still while the mirror moves on.
+ *
+ * @param at the branch's P
+ * @param mirror the mirror's tables at P
+ * @param frozen the trees that the freeze holds, as they were defined at P
+ * @param base what the branch reads: frozen trees, and any that were built from them since
+ */
+public record Hold(
+    FreezeId freeze, LogTail at, Tables mirror, Map<TreeId, TreeDef> frozen, Base base) {
+  public Trees trees(StoreReader store) {
+    return tree -> store.tree(tree, frozen.containsKey(tree) ? freeze : null);
+  }
+
+  /** Returns the trees of a base that the freeze does not keep by itself. */
+  Set<TreeId> unfrozen(Base held) {
+    Set<TreeId> trees = held.trees();
+    trees.removeAll(frozen.keySet());
+    return trees;
+  }
+
+  Hold withBase(Base next) {
+    return new Hold(freeze, at, mirror, frozen, next);
+  }
+
+  /** Returns a placer that uses frozen trees where they serve, and otherwise builds from them. */
+  Placer placer(ForestDraft draft) {
+    return new Placer(wanted -> {
+      if (!frozen.containsKey(wanted.source())) {
+        return draft.derive(wanted);
+      }
+      return frozen.entrySet().stream()
+          .filter(tree -> tree.getValue().equals(wanted))
+          .map(Map.Entry::getKey)
+          .min(Comparator.comparingLong(TreeId::value))
+          .orElseGet(() -> draft.derive(fromFreeze(wanted)));
+    });
+  }
+
+  private TreeDef.Derived fromFreeze(TreeDef.Derived live) {
+    return switch (live) {
+      case TreeDef.Rows rows -> new TreeDef.Rows(rows.source(), freeze, rows.mapping());
+      case TreeDef.Entries entries ->
+          new TreeDef.Entries(
+              entries.source(), freeze, entries.parts(), entries.predicate(), entries.unique());
+      case TreeDef.Rule rule -> new TreeDef.Rule(rule.source(), freeze, rule.condition());
+    };
+  }
+}

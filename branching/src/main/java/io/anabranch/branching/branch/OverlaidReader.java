@@ -1,0 +1,91 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.read.JoinedCursor;
+import io.anabranch.branching.read.MappedCursor;
+import io.anabranch.branching.read.PlacedReader;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a branch's table: its own rows over production's. */
+final class OverlaidReader implements TableReader {
+  private final PlacedReader own;
+  private final TreeReader ownRows;
+  private final TreeReader hidden;
+  private final BaseTable base;
+  private final PlacedReader baseRows;
+  private final Trees trees;
+  private final boolean keepsKey;
+
+  OverlaidReader(TableId table, Overlay overlay, BaseTable base, Trees trees, StoreReader store) {
+    own = PlacedReader.of(overlay.rows(), table, store);
+    ownRows = store.tree(overlay.rows().placement(table).rows(), null);
+    hidden = store.tree(overlay.hidden(table), null);
+    this.base = base;
+    this.trees = trees;
+    baseRows = base.reader(overlay.rows().schema().table(table), trees);
+    keepsKey = base.keepsKey();
+  }
+
+  static TableReader open(
+      TableId table, Overlay overlay, Base base, Trees trees, StoreReader store) {
+    BaseTable baseTable = base.tables().get(table);
+    return baseTable == null
+        ? PlacedReader.of(overlay.rows(), table, store)
+        : new OverlaidReader(table, overlay, baseTable, trees, store);
+  }
+
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    Bytes row = ownRows.count() == 0 ? null : own.get(key);
+    return row != null ? row : productionRow(key);
+  }
+
+  /** Returns production's row with this key, unless the branch has replaced or deleted it. */
+  @Nullable Bytes productionRow(Bytes key) {
+    return isHidden(key) ? null : baseRows.get(key);
+  }
+
+  @Override
+  public RowCursor scan(KeyRange range, boolean reverse) {
+    RowCursor rows = baseRows.scan(range, reverse);
+    if (hidden.count() > 0 && keepsKey) {
+      JoinedCursor joined = new JoinedCursor(hidden.scan(range, reverse), rows, reverse);
+      rows = new MappedCursor(joined, _ -> joined.left() == null ? joined.right() : null);
+    } else if (hidden.count() > 0) {
+      rows = new MappedCursor(rows, row -> isHidden(row.key()) ? null : row.value());
+    }
+    return ownRows.count() == 0 ? rows : new JoinedCursor(own.scan(range, reverse), rows, reverse);
+  }
+
+  @Override
+  public RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse) {
+    if (ownRows.count() == 0) {
+      return baseRows.scanIndex(index, range, reverse, key -> !isHidden(key));
+    }
+    return new JoinedCursor(
+        own.scanIndex(index, range, reverse),
+        baseRows.scanIndex(index, range, reverse, key -> !isHidden(key) && own.get(key) == null),
+        reverse);
+  }
+
+  boolean hidesSource(Bytes sourceKey) {
+    return hidden.count() > 0 && hidden.get(sourceKey) != null;
+  }
+
+  private boolean isHidden(Bytes key) {
+    if (hidden.count() == 0) {
+      return false;
+    }
+    List<Bytes> sources = keepsKey ? List.of(key) : base.sourceKeys(key, trees);
+    return !sources.isEmpty() && hidesSource(sources.getFirst());
+  }
+}

@@ -1,0 +1,69 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * A branch's own writes.
+ *
+ * @param rows the rows written on the branch, in tables like any other
+ * @param hidden for each table, the production keys of the rows that the branch replaced or deleted
+ */
+public record Overlay(Tables rows, Map<TableId, TreeId> hidden) {
+  private static final Layout KEYS_ONLY = new Layout(List.of(), List.of());
+
+  static Overlay create(ForestDraft draft, Schema schema) {
+    Map<TableId, TreeId> hidden = new HashMap<>();
+    schema.tables().forEach(table -> hidden.put(table.id(), draft.root(KEYS_ONLY)));
+    return new Overlay(Tables.create(draft, schema), hidden);
+  }
+
+  Overlay shadow(ForestDraft draft, SchemaChange change) {
+    Map<TableId, TreeId> next = new HashMap<>(hidden);
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case TableChange.Created(Table after) -> next.put(after.id(), draft.root(KEYS_ONLY));
+        case TableChange.Dropped(Table before) -> next.remove(before.id());
+        case TableChange.Altered(Table before, Table after, RowMapping _) -> {
+          next.remove(before.id());
+          next.put(after.id(), hidden(before.id()));
+        }
+      }
+    }
+    return new Overlay(rows.shadow(draft, change), next);
+  }
+
+  public TreeId hidden(TableId table) {
+    return Objects.requireNonNull(hidden.get(table), "unplaced table");
+  }
+
+  public Set<TreeId> trees() {
+    Set<TreeId> trees = rows.trees();
+    trees.addAll(hidden.values());
+    return trees;
+  }
+
+  /** Counts the rows that were written or deleted. */
+  public long count(StoreReader store) {
+    return rows.schema().tables().stream()
+        .mapToLong(table ->
+            Math.max(
+                store.tree(rows.placement(table.id()).rows(), null).count(),
+                store.tree(hidden(table.id()), null).count()))
+        .sum();
+  }
+}

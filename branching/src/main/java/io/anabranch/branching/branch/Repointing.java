@@ -1,0 +1,100 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.branching.placement.Placement;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Carries a branch's table across a swap in production without building anything. Where the change
+ * can be undone exactly, the trees that the branch has are still right, so they are only told to
+ * follow the new rows: production's old table becomes one derived table that such branches share.
+ */
+final class Repointing {
+  private Repointing() {}
+
+  /**
+   * Returns the table as it follows production's new rows, unless its trees would then be wrong.
+   */
+  static Optional<BaseTable> across(
+      Workbench bench, BaseTable table, TableChange.Altered change, TreeId newRoot) {
+    Placement placement = table.placement();
+    if (relaxesConstraints(change)) {
+      return Optional.empty();
+    }
+    if (newRoot.equals(table.sourceRows())) {
+      return Optional.of(
+          new BaseTable(change.after(), newRoot, table.mapping(), table.projection(), placement));
+    }
+    if (newRoot.equals(placement.rows())) {
+      RowMapping mapping =
+          Objects.requireNonNullElse(
+              table.projection(), RowMapping.identity(change.after().layout()));
+      return Optional.of(
+          new BaseTable(change.after(), newRoot, mapping, table.projection(), placement));
+    }
+    RowMapping stored =
+        bench.store().forest().trees().get(placement.rows()) instanceof TreeDef.Rows rows
+            ? rows.mapping()
+            : RowMapping.identity(change.before().layout());
+    Optional<RowMapping.Inverse> inverse =
+        change
+            .rows()
+            .inverse(change.before())
+            .filter(
+                back -> change.rows().keepsKey() && Collections.disjoint(back.lost(), read(stored)))
+            .filter(back ->
+                table.projection() == null
+                    || read(table.mapping()).containsAll(fallible(back.rows())));
+    return inverse.map(back -> {
+      bench
+          .draft()
+          .define(placement.rows(), new TreeDef.Rows(newRoot, null, back.rows().then(stored)));
+      return new BaseTable(
+          change.after(),
+          newRoot,
+          back.rows().then(table.mapping()),
+          table.projection(),
+          placement);
+    });
+  }
+
+  /** A constraint that production stops enforcing needs a guard that the branch does not have. */
+  private static boolean relaxesConstraints(TableChange.Altered change) {
+    Set<Long> checks = change.after().checks().stream().map(Check::id).collect(Collectors.toSet());
+    return change.before().checks().stream().anyMatch(check -> !checks.contains(check.id()))
+        || change.after().columns().stream()
+            .anyMatch(column ->
+                !column.notNull()
+                    && change.before().findColumn(column.id()).filter(Column::notNull).isPresent());
+  }
+
+  private static Set<ColumnId> read(RowMapping mapping) {
+    return mapping.values().stream()
+        .flatMap(value -> Exprs.columns(value).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the columns for which a row may be set aside. A branch without them must not lose it.
+   */
+  private static List<ColumnId> fallible(RowMapping mapping) {
+    return IntStream.range(0, mapping.values().size())
+        .filter(i -> !(mapping.values().get(i) instanceof Expr.ColumnRef))
+        .mapToObj(i -> mapping.to().fields().get(i).id())
+        .toList();
+  }
+}

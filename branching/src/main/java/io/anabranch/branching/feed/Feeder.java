@@ -1,0 +1,370 @@
+package io.anabranch.branching.feed;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.mirror.MirrorCommand;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one reader of a production shard's log. It runs on the branch shard's leader for one term,
+ * and logs what it reads: to be applied at once or, while a seed or a build is in the way, to the
+ * spool.
+ */
+public final class Feeder {
+  static final Duration IDLE_WAIT = Duration.ofSeconds(1);
+  private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
+
+  /** Reading in gulps keeps production's cost flat, whatever its write rate. */
+  private static final Duration PACE = Duration.ofMillis(25);
+
+  private static final Duration RETRY = Duration.ofMillis(250);
+  private static final Duration SEED_PATIENCE = Duration.ofSeconds(2);
+  private static final int SPOOL_READ_BYTES = 1 << 20;
+  private static final long DISK_RESERVE_BYTES = 256L << 20;
+
+  private record View(
+      MirrorState mirror,
+      MirrorData.FeedPosition feed,
+      Store store,
+      @Nullable String seedFailure) {}
+
+  private record ReadAhead(long from, CompletableFuture<FeedRequests.LogPage> page) {}
+
+  private record Meeting(FeedRequests.Pinned pinned, Consumer<FeedRequests.Pinned> onLoop) {}
+
+  private final MirrorHost host;
+  private final ProductionLink production;
+  private final SeedCopier copier;
+  private final Promoter promoter;
+  private final Freshness freshness;
+  private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
+  private volatile boolean stopped;
+  private volatile @Nullable String problem;
+  private boolean offTheLog;
+  private long seedWellAtNanos;
+  private @Nullable ReadAhead readAhead;
+  private @Nullable Meeting meeting;
+  private @Nullable CompletableFuture<Void> shadowsBuilt;
+
+  public Feeder(MirrorHost host, ProductionLink production, SeedCopier copier) {
+    this.host = host;
+    this.production = production;
+    this.copier = copier;
+    promoter = new Promoter(host, production);
+    freshness = new Freshness(host.scheduler());
+    seedWellAtNanos = host.scheduler().nanos();
+  }
+
+  public void start() {
+    promoter.review();
+    host.scheduler().spawn("feed", this::run);
+  }
+
+  public void stateChanged() {
+    promoter.review();
+  }
+
+  public void stop() {
+    stopped = true;
+    promoter.stop();
+  }
+
+  public Freshness freshness() {
+    return freshness;
+  }
+
+  public @Nullable String problem() {
+    return problem;
+  }
+
+  /**
+   * Has production pin a view, and runs the task on the loop while the mirror stands at that very
+   * position.
+   */
+  public void meetProduction(Consumer<FeedRequests.Pinned> onLoop) {
+    meetingsWanted.add(onLoop);
+  }
+
+  private Done run() {
+    while (!stopped) {
+      try {
+        step();
+        problem = null;
+      } catch (RuntimeException e) {
+        if (problem == null && !stopped) {
+          LOG.warn("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
+        }
+        problem = String.valueOf(e.getMessage());
+        readAhead = null;
+        host.scheduler().sleep(RETRY);
+      }
+    }
+    return Done.DONE;
+  }
+
+  private void step() {
+    View view =
+        host.onLoop(() ->
+            new View(
+                host.data().mirror(), host.data().feed(), host.data().store(), copier.failure()));
+    if (!view.mirror().wanted()) {
+      host.awaitOnLoop(() ->
+          host.waiters()
+              .until(() -> stopped || host.data().mirror().wanted(), Duration.ofSeconds(10)));
+    } else if (needsSeed(view)) {
+      seed(view);
+    } else {
+      feed(view);
+    }
+  }
+
+  private boolean needsSeed(View view) {
+    long now = host.scheduler().nanos();
+    if (view.seedFailure() == null) {
+      seedWellAtNanos = now;
+    }
+    return offTheLog
+        || (view.mirror().seed() == null
+            ? view.mirror().tables() == null
+            : now - seedWellAtNanos > SEED_PATIENCE.toNanos());
+  }
+
+  private void seed(View view) {
+    if (view.mirror().seed() != null) {
+      production.release(view.mirror().seed().checkpoint());
+    }
+    FeedRequests.Checkpoint checkpoint = production.leaseCheckpoint();
+    long bytes = checkpoint.manifest().totalBytes();
+    if (host.onLoop(view.store()::freeDiskBytes) < bytes + DISK_RESERVE_BYTES) {
+      production.release(checkpoint);
+      host.scheduler().sleep(SEED_PATIENCE);
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "the branch shard has no room for production's %,d bytes".formatted(bytes));
+    }
+    ProductionTables old = view.mirror().tables();
+    NavigableMap<Long, SchemaChange> missed =
+        old == null
+            ? new TreeMap<>()
+            : production
+                .ask(new FeedRequests.ReadHistory(old.version(), checkpoint.tables().version()))
+                .byVersion();
+    LOG.info(
+        "Seeding shard {} with {} bytes from {} at position {}",
+        host.shard().shard(),
+        bytes,
+        checkpoint.holder(),
+        checkpoint.tail().position());
+    log(new MirrorCommand.BeginSeed(checkpoint, missed));
+    Failpoints.reach("seed.begun");
+    offTheLog = false;
+    meeting = null;
+    shadowsBuilt = null;
+    seedWellAtNanos = host.scheduler().nanos();
+  }
+
+  private void feed(View view) {
+    boolean seeding = view.mirror().seed() != null;
+    LogTail received = view.feed().received();
+    long applied = view.feed().applied().position();
+    boolean busy = false;
+    if (!seeding) {
+      meet(applied);
+      if (received.position() > applied) {
+        int drained = apply(readSpool(view));
+        applied += drained;
+        busy = drained > 0;
+      }
+    }
+    boolean direct = !seeding && applied == received.position();
+    FeedRequests.LogPage page =
+        read(received.position() + 1, direct && meeting == null ? IDLE_WAIT : Duration.ZERO);
+    List<LogEntry> entries = chain(received, page.entries());
+    freshness.heard(page, entries, applied);
+    if (page.firstHeld() > received.position() + 1) {
+      fallOff("production has trimmed its log past position " + received.position());
+    }
+    if (!entries.isEmpty() && entries.getLast().position() < page.lastPosition()) {
+      long next = entries.getLast().position() + 1;
+      readAhead =
+          new ReadAhead(
+              next,
+              host.scheduler().spawn("feed-ahead", () -> production.readLog(next, Duration.ZERO)));
+      busy = true;
+    }
+    spool(view, entries.subList(direct ? apply(entries) : 0, entries.size()));
+    if (!busy) {
+      host.scheduler().sleep(PACE);
+    }
+  }
+
+  private FeedRequests.LogPage read(long from, Duration wait) {
+    ReadAhead ahead = readAhead;
+    readAhead = null;
+    freshness.asking();
+    return ahead != null && ahead.from() == from
+        ? host.scheduler().await(ahead.page())
+        : production.readLog(from, wait);
+  }
+
+  private List<LogEntry> readSpool(View view) {
+    LogTail applied = view.feed().applied();
+    try {
+      return chain(
+          applied,
+          host.scheduler()
+              .await(
+                  host.scheduler()
+                      .offload(
+                          () -> view.store().readLog(applied.position() + 1, SPOOL_READ_BYTES))));
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.DAMAGED) {
+        host.shard()
+            .loop()
+            .execute(() -> host.shard().refetch("the spool is damaged: " + e.getMessage()));
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the entries, once they are known to continue a tail. */
+  private List<LogEntry> chain(LogTail tail, List<Bytes> bytes) {
+    List<LogEntry> entries = bytes.stream().map(LogEntry::new).toList();
+    for (LogEntry entry : entries) {
+      if (!entry.intact()) {
+        throw new SqlException(
+            SqlState.DATA_CORRUPTED,
+            "the log entry after position %d is damaged".formatted(tail.position()));
+      }
+      if (!entry.follows(tail)) {
+        fallOff("production's log does not continue position " + tail.position());
+      }
+      tail = entry.tail();
+    }
+    return entries;
+  }
+
+  /** Logs a command and waits until it is applied here. After its term, a feeder logs nothing. */
+  private void log(MirrorCommand command) {
+    Bytes bytes = command.encode();
+    host.awaitOnLoop(() ->
+        stopped
+            ? CompletableFuture.failedFuture(new CallException.NotLeader(null))
+            : host.shard().propose(bytes));
+  }
+
+  private void fallOff(String reason) {
+    offTheLog = true;
+    throw new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason + "; the mirror is seeded again");
+  }
+
+  private void spool(View view, List<LogEntry> entries) {
+    if (entries.isEmpty()) {
+      return;
+    }
+    if (host.onLoop(view.store()::freeDiskBytes) < DISK_RESERVE_BYTES) {
+      throw new SqlException(
+          SqlState.DISK_FULL, "the branch shard has no room to spool production's log");
+    }
+    log(new MirrorCommand.Spool(entries.stream().map(LogEntry::bytes).toList()));
+  }
+
+  /** Applies entries up to the first that must wait, and returns how many that was. */
+  private int apply(List<LogEntry> entries) {
+    int done = 0;
+    while (done < entries.size()) {
+      long limit = meeting == null ? Long.MAX_VALUE : meeting.pinned().position();
+      List<Bytes> commits =
+          entries.stream()
+              .skip(done)
+              .takeWhile(entry -> entry.isCommit() && entry.position() <= limit)
+              .map(LogEntry::bytes)
+              .toList();
+      if (!commits.isEmpty()) {
+        log(new MirrorCommand.ApplyCommits(commits));
+        done += commits.size();
+      } else if (entries.get(done).position() <= limit && mayApply(entries.get(done))) {
+        log(new MirrorCommand.ApplyEvent(entries.get(done++).bytes()));
+      } else {
+        break;
+      }
+      Failpoints.reach("feed.applied");
+      keepMeeting(entries.get(done - 1).position());
+    }
+    return done;
+  }
+
+  /**
+   * An event may replace a branch's trees, so it waits for armed switches; a swap also waits for
+   * its shadows.
+   */
+  private boolean mayApply(LogEntry entry) {
+    boolean swap = entry.event() instanceof LogEvent.Swapped;
+    return host.onLoop(() -> {
+      if (swap) {
+        if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
+          shadowsBuilt = host.shard().awaitTrees(host.data().tables().shadowTrees());
+        }
+        if (shadowsBuilt.state() != java.util.concurrent.Future.State.SUCCESS) {
+          return false;
+        }
+      }
+      if (host.shard().switching()) {
+        return false;
+      }
+      shadowsBuilt = null;
+      return true;
+    });
+  }
+
+  /**
+   * Production pins after all that is applied here, so the mirror can always go on to that
+   * position.
+   */
+  private void meet(long applied) {
+    Consumer<FeedRequests.Pinned> wanted = meetingsWanted.peek();
+    if (meeting == null && wanted != null) {
+      meeting = new Meeting(production.ask(new FeedRequests.Pin()), wanted);
+    }
+    keepMeeting(applied);
+  }
+
+  private void keepMeeting(long applied) {
+    Meeting due = meeting;
+    if (due != null && applied >= due.pinned().position()) {
+      meeting = null;
+      if (applied == due.pinned().position()) {
+        meetingsWanted.remove();
+        host.onLoop(() -> {
+          due.onLoop().accept(due.pinned());
+          return Done.DONE;
+        });
+      }
+    }
+  }
+}

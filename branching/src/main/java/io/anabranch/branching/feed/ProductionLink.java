@@ -1,0 +1,98 @@
+package io.anabranch.branching.feed;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.Router;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * A branch shard's read-only line to its production shard. Its methods wait, so they are not for a
+ * loop.
+ */
+public final class ProductionLink {
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final int shard;
+  private final List<NodeId> replicas;
+  private final Router router;
+
+  public ProductionLink(Transport transport, Scheduler scheduler, Topology topology, int shard) {
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.shard = shard;
+    replicas = topology.production().get(shard);
+    router = new Router(transport, scheduler, topology.production());
+  }
+
+  public <R> R ask(Request<R> request) {
+    return router.ask(shard, request);
+  }
+
+  /** Sends a request whose loss costs nothing, since what it frees also expires. */
+  public void tell(Request<Done> request) {
+    router.call(shard, request);
+  }
+
+  /** Reads the change log, with an oversized entry put together again. */
+  public FeedRequests.LogPage readLog(long from, Duration wait) {
+    FeedRequests.LogPage page = ask(new FeedRequests.ReadLog(from, 0, (int) wait.toMillis()));
+    if (page.bytesLeft() == 0) {
+      return page;
+    }
+    ByteBuffer entry = ByteBuffer.allocate(page.entries().getFirst().length() + page.bytesLeft());
+    while (!page.entries().isEmpty()) {
+      entry.put(page.entries().getFirst().array());
+      if (!entry.hasRemaining()) {
+        return new FeedRequests.LogPage(
+            List.of(Bytes.wrap(entry.array())), 0, page.firstHeld(), page.lastPosition());
+      }
+      page = ask(new FeedRequests.ReadLog(from, entry.position(), 0));
+    }
+    return page;
+  }
+
+  /**
+   * Takes a checkpoint on a follower if one is current, so that the leader does not feel the copy.
+   */
+  FeedRequests.Checkpoint leaseCheckpoint() {
+    long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
+    NodeId leader = router.leader(shard);
+    List<NodeId> followers = new ArrayList<>(replicas);
+    followers.remove(leader);
+    Collections.shuffle(followers, scheduler.random());
+    for (NodeId follower : followers) {
+      try {
+        return lease(follower, position);
+      } catch (CallException _) {
+        // Any other replica serves as well.
+      }
+    }
+    return lease(leader, position);
+  }
+
+  private FeedRequests.Checkpoint lease(NodeId replica, long position) {
+    return scheduler.await(
+        transport.call(
+            replica, shard, new FeedRequests.LeaseCheckpoint(position), CHECKPOINT_TIMEOUT));
+  }
+
+  void release(FeedRequests.Checkpoint checkpoint) {
+    transport.call(
+        checkpoint.holder(),
+        shard,
+        new FeedRequests.ReleaseCheckpoint(checkpoint.manifest().id()),
+        CHECKPOINT_TIMEOUT);
+  }
+}

@@ -1,0 +1,268 @@
+package io.anabranch.branching.feed;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.support.Folders;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Transport;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets the files of a seed onto this replica. The replicas form a chain, in which the first copies
+ * from production and each other one from the replica before it, file by file as they arrive; so
+ * production sends its data once. A replica whose neighbour stalls turns to any source.
+ */
+public final class SeedCopier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SeedCopier.class);
+  private static final Duration NEXT_FILE = Duration.ofMillis(20);
+  private static final Duration NEIGHBOUR_STALL = Duration.ofSeconds(5);
+  private static final Duration RETRY = Duration.ofMillis(500);
+
+  /** How long the files stay after the seed, for a replica that is still copying. */
+  private static final Duration LINGER = Duration.ofSeconds(20);
+
+  private final ShardHost host;
+  private final Path root;
+  private final List<NodeId> before;
+  private final List<NodeId> peers;
+  private final FileTransfer transfer;
+  private final Transport.Registration serving;
+  private final Map<String, Path> folders = new ConcurrentHashMap<>();
+  private @Nullable Copy copy;
+  private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
+  private boolean swept;
+
+  public SeedCopier(ShardHost host, Transport transport, List<NodeId> replicas) {
+    this.host = host;
+    root = host.folder().resolve("seeds");
+    Folders.create(root);
+    before = replicas.subList(0, replicas.indexOf(transport.self())).reversed();
+    peers = replicas.stream().filter(replica -> !replica.equals(transport.self())).toList();
+    transfer =
+        new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard());
+    serving =
+        transfer.serve(
+            Set.of(NodeKind.BRANCH_SHARD),
+            id ->
+                Optional.ofNullable(folders.get(id))
+                    .map(folder ->
+                        Files.exists(folder)
+                            ? folder
+                            : FileTransfer.partial(folder).resolve("whole")));
+  }
+
+  /** Starts or stops copying, to match the replicated state. For the loop. */
+  public void follow(MirrorState.@Nullable Seed seed) {
+    if (!swept) {
+      sweep(seed);
+    }
+    if (copy != null
+        && (seed == null
+            || seed.generation() != copy.seed.generation()
+            || !host.store().equals(copy.store))) {
+      stop(copy);
+    }
+    if (seed != null && copy == null) {
+      Copy next = new Copy(seed);
+      copy = next;
+      folders.put(next.id(), root.resolve(next.id()));
+      lastTask =
+          lastTask
+              .exceptionally(_ -> null)
+              .thenCompose(_ -> host.scheduler().spawn("seed", next::run));
+    }
+  }
+
+  public long bytesCopied() {
+    return copy == null ? 0 : copy.bytes;
+  }
+
+  /** Returns why no source can give the files, if that is so. */
+  public @Nullable String failure() {
+    return copy == null ? null : copy.failure;
+  }
+
+  /** Notes that the log has adopted the seed, so that this replica must get it or start afresh. */
+  public void adoptionDue() {
+    if (copy != null) {
+      copy.due = true;
+    }
+  }
+
+  private void stop(Copy old) {
+    old.stopped = true;
+    old.fetch.cancel(false);
+    copy = null;
+    if (!old.store.staged().isEmpty()) {
+      lastTask = lastTask.thenCompose(_ -> host.scheduler().offload(() -> discard(old.store)));
+    }
+    host.loop()
+        .schedule(
+            LINGER,
+            () -> {
+              if (copy == null || !copy.id().equals(old.id())) {
+                folders.remove(old.id());
+                host.scheduler().offload(() -> delete(old.id()));
+              }
+            });
+  }
+
+  /** Removes what a crash left behind. */
+  private void sweep(MirrorState.@Nullable Seed seed) {
+    swept = true;
+    Store store = host.store();
+    lastTask =
+        host.scheduler()
+            .offload(() -> {
+              Folders.list(root).stream()
+                  .filter(path ->
+                      seed == null
+                          || !path.getFileName()
+                              .toString()
+                              .startsWith(seed.checkpoint().manifest().id()))
+                  .forEach(Folders::delete);
+              return seed == null ? discard(store) : Done.DONE;
+            });
+  }
+
+  private static Done discard(Store store) {
+    store.discardStaged();
+    return Done.DONE;
+  }
+
+  private Done delete(String id) {
+    Folders.delete(FileTransfer.partial(root.resolve(id)));
+    return Folders.delete(root.resolve(id));
+  }
+
+  @Override
+  public void close() {
+    serving.close();
+    if (copy != null) {
+      copy.stopped = true;
+      copy.fetch.cancel(false);
+    }
+  }
+
+  /** One generation's copy. */
+  private final class Copy {
+    final MirrorState.Seed seed;
+    final Store store = host.store();
+    final boolean staged;
+    volatile CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
+    volatile long bytes;
+    volatile long progressAtNanos = host.scheduler().nanos();
+    volatile @Nullable String failure;
+    volatile boolean due;
+    volatile boolean stopped;
+
+    Copy(MirrorState.Seed seed) {
+      this.seed = seed;
+      staged = store.staged().containsAll(seed.localTrees());
+    }
+
+    String id() {
+      return seed.checkpoint().manifest().id();
+    }
+
+    Done run() {
+      while (!stopped && !staged) {
+        try {
+          copyFromNeighbour();
+          List<NodeId> sources = new ArrayList<>(peers);
+          sources.addFirst(seed.checkpoint().holder());
+          fetchFrom(sources);
+          host.scheduler().await(host.scheduler().offload(this::stage));
+          host.loop().execute(host::retryApply);
+          break;
+        } catch (RuntimeException e) {
+          if (!stopped) {
+            failed(e);
+          }
+        }
+      }
+      failure = null;
+      return Done.DONE;
+    }
+
+    private void copyFromNeighbour() {
+      while (!before.isEmpty()
+          && !stopped
+          && host.scheduler().nanos() - progressAtNanos < NEIGHBOUR_STALL.toNanos()) {
+        try {
+          fetchFrom(before.subList(0, 1));
+          return;
+        } catch (FileTransfer.SourceGoneException _) {
+          host.scheduler().sleep(NEXT_FILE);
+        } catch (CallException _) {
+          return;
+        }
+      }
+    }
+
+    private void fetchFrom(List<NodeId> sources) {
+      fetch =
+          transfer.fetch(
+              sources,
+              seed.checkpoint().manifest(),
+              root.resolve(id()),
+              held -> {
+                if (held > bytes) {
+                  bytes = held;
+                  progressAtNanos = host.scheduler().nanos();
+                  failure = null;
+                }
+              });
+      host.scheduler().await(fetch);
+    }
+
+    /**
+     * The flush keeps the seed in the state that a crash returns to, so that its trees are not
+     * swept.
+     */
+    private Done stage() {
+      Failpoints.reach("seed.copied");
+      store.flush();
+      store.discardStaged();
+      try {
+        Folders.stage(store, root.resolve(id()), seed.trees());
+      } catch (StoreException e) {
+        delete(id());
+        throw e;
+      }
+      Failpoints.reach("seed.staged");
+      return Done.DONE;
+    }
+
+    private void failed(RuntimeException cause) {
+      if (failure == null) {
+        LOG.warn("Shard {} cannot copy its seed: {}", host.shard(), cause.toString());
+      }
+      failure = "cannot copy production's files: " + cause.getMessage();
+      if (due) {
+        stopped = true;
+        host.loop().execute(() -> host.refetch("the files of the mirror's seed are gone"));
+      }
+      host.scheduler().sleep(RETRY);
+    }
+  }
+}

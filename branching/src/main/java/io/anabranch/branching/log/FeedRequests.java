@@ -1,0 +1,71 @@
+package io.anabranch.branching.log;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Done;
+import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.net.files.FileManifest;
+import java.util.List;
+import java.util.NavigableMap;
+
+/** All that a branch node may ask of a production shard. None of it changes production. */
+public final class FeedRequests {
+  private FeedRequests() {}
+
+  /** A request that must not delay production's clients. */
+  public interface Bulk<R> extends Request<R> {
+    @Override
+    default Lane lane() {
+      return Lane.BULK;
+    }
+  }
+
+  /**
+   * Reads the change log, waiting if there is nothing new. The offset continues an oversized entry.
+   */
+  public record ReadLog(long from, int offset, int waitMillis) implements Bulk<LogPage> {}
+
+  /**
+   * Entries from the position asked for, or none if the log no longer holds it.
+   *
+   * @param bytesLeft above zero when the one entry given is a slice of an oversized one
+   */
+  public record LogPage(List<Bytes> entries, int bytesLeft, long firstHeld, long lastPosition) {}
+
+  /** Asks one replica to keep a checkpoint for as long as it is being read. */
+  public record LeaseCheckpoint(long leastPosition) implements Bulk<Checkpoint> {}
+
+  /** A shard's files at one position, and the replica that holds them. */
+  public record Checkpoint(
+      NodeId holder, FileManifest manifest, LogTail tail, ProductionTables tables) {}
+
+  /** Ends a lease before it runs out. */
+  public record ReleaseCheckpoint(String id) implements Bulk<Done> {}
+
+  /** Reads the schema changes that lead from one version to another. */
+  public record ReadHistory(long fromVersion, long toVersion) implements Bulk<Changes> {}
+
+  /** Schema changes, each under the version that it started from. */
+  public record Changes(NavigableMap<Long, SchemaChange> byVersion) {}
+
+  /** Asks the leader to keep a view of its tables for as long as it is being read. */
+  public record Pin() implements Bulk<Pinned> {}
+
+  /** A view of production at one position. */
+  public record Pinned(long id, long position) {}
+
+  /** Reads the next run of a pinned table's rows, or only their digest. */
+  public record ReadPinned(long id, TableId table, Bytes from, boolean withRows)
+      implements Bulk<Run> {}
+
+  /** The rows in a range of keys. */
+  public record Run(KeyRange range, long digest, NavigableMap<Bytes, Bytes> rows) {}
+
+  /** Ends a view before it runs out. */
+  public record Unpin(long id) implements Bulk<Done> {}
+}

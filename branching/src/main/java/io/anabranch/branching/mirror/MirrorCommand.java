@@ -1,0 +1,60 @@
+package io.anabranch.branching.mirror;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a branch shard logs, besides transactions and switches. Applying one twice changes nothing.
+ */
+public sealed interface MirrorCommand {
+  /** Keeps or releases the mirror. */
+  record Want(long step, boolean wanted) implements MirrorCommand {}
+
+  /** Starts a new generation, with the schema changes that the old one missed. */
+  record BeginSeed(FeedRequests.Checkpoint checkpoint, NavigableMap<Long, SchemaChange> history)
+      implements MirrorCommand {}
+
+  /** Makes the copied files the mirror. */
+  record AdoptSeed(long generation) implements MirrorCommand {}
+
+  /** Keeps entries that cannot be applied yet, so that production may trim them. */
+  record Spool(List<Bytes> entries) implements MirrorCommand {}
+
+  /** Applies production's commits. */
+  record ApplyCommits(List<Bytes> entries) implements MirrorCommand {}
+
+  /** Applies one of production's markers or schema events. */
+  record ApplyEvent(Bytes entry) implements MirrorCommand {}
+
+  /** Feeds a held branch from the trees that were built for it. */
+  record CaughtUp(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
+
+  /** Leaves an order for a coming cut. Only one that starts the branch names it. */
+  record Order(DatabaseId branch, long step, @Nullable String name, BranchEntry.CutOrder order)
+      implements MirrorCommand {}
+
+  /** Ends a pause. */
+  record Resume(DatabaseId branch, long step) implements MirrorCommand {}
+
+  /** Discards a branch's own rows. */
+  record Reset(DatabaseId branch, long step) implements MirrorCommand {}
+
+  /** Removes a branch for good. */
+  record Drop(DatabaseId branch) implements MirrorCommand {}
+
+  default Bytes encode() {
+    return Wire.encode(MirrorCommand.class, this);
+  }
+
+  static MirrorCommand decode(Bytes bytes) {
+    return Wire.decode(MirrorCommand.class, bytes);
+  }
+}

@@ -1,0 +1,147 @@
+package io.anabranch.branching.mirror;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.History;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.support.MetaKey;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state of a branch shard, in memory and in the store's meta keys. It belongs to the
+ * shard's loop. The feed's position is written in the batch that holds the rows, so P is always
+ * true.
+ */
+public final class MirrorData {
+  /**
+   * How far production's log has come.
+   *
+   * @param applied the P of the mirror, and of every branch that is fed
+   * @param received the last entry that is applied or spooled, or the end of the seed under way
+   */
+  public record FeedPosition(LogTail applied, LogTail received) {
+    static final FeedPosition START = new FeedPosition(LogTail.START, LogTail.START);
+  }
+
+  private static final MetaKey<MirrorState> MIRROR = MetaKey.named("mirror", MirrorState.class);
+  private static final MetaKey<FeedPosition> FEED = MetaKey.named("feed", FeedPosition.class);
+  private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
+  private static final MetaKey<Done> DROPPED = MetaKey.named("dropped", Done.class);
+  private static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
+
+  private final Store store;
+  private final NavigableMap<Long, BranchEntry> branches;
+  private final NavigableMap<Long, SchemaChange> history;
+  private MirrorState mirror;
+  private FeedPosition feed;
+
+  public MirrorData(Store store) {
+    this.store = store;
+    branches = BRANCH.readAll(store);
+    history = HISTORY.readAll(store);
+    mirror = MIRROR.read(store).orElse(MirrorState.NONE);
+    feed = FEED.read(store).orElse(FeedPosition.START);
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public MirrorState mirror() {
+    return mirror;
+  }
+
+  public FeedPosition feed() {
+    return feed;
+  }
+
+  public Collection<BranchEntry> entries() {
+    return Collections.unmodifiableCollection(branches.values());
+  }
+
+  public @Nullable BranchEntry entry(DatabaseId id) {
+    return branches.get(id.value());
+  }
+
+  public @Nullable Branch branch(DatabaseId id) {
+    BranchEntry entry = entry(id);
+    return entry == null ? null : entry.branch();
+  }
+
+  /** Returns a branch that has started, or fails as for any database that does not exist. */
+  public Branch started(DatabaseId id) {
+    Branch branch = branch(id);
+    if (branch == null) {
+      throw noSuchBranch();
+    }
+    return branch;
+  }
+
+  public static SqlException noSuchBranch() {
+    return new SqlException(SqlState.INVALID_CATALOG_NAME, "the branch does not exist");
+  }
+
+  public ProductionTables tables() {
+    return Objects.requireNonNull(mirror.tables(), "the mirror is not seeded");
+  }
+
+  /** Returns a branch's P. */
+  public LogTail applied(Branch branch) {
+    return branch.hold() != null ? branch.hold().at() : feed.applied();
+  }
+
+  Stream<Branch> branches() {
+    return branches.values().stream().map(BranchEntry::branch).filter(Objects::nonNull);
+  }
+
+  History history() {
+    return new History(history);
+  }
+
+  boolean wasDropped(DatabaseId id) {
+    return DROPPED.at(id.value()).read(store).isPresent();
+  }
+
+  void put(Batch batch, MirrorState next) {
+    mirror = next;
+    MIRROR.write(batch, next);
+  }
+
+  void put(Batch batch, FeedPosition next) {
+    feed = next;
+    FEED.write(batch, next);
+  }
+
+  void put(Batch batch, BranchEntry entry) {
+    branches.put(entry.id().value(), entry);
+    BRANCH.at(entry.id().value()).write(batch, entry);
+  }
+
+  void drop(Batch batch, DatabaseId id) {
+    branches.remove(id.value());
+    BRANCH.at(id.value()).delete(batch);
+    DROPPED.at(id.value()).write(batch, Done.DONE);
+  }
+
+  void remember(Batch batch, long fromVersion, SchemaChange change) {
+    history.put(fromVersion, change);
+    HISTORY.at(fromVersion).write(batch, change);
+  }
+
+  void forgetHistory(Batch batch) {
+    history.keySet().forEach(version -> HISTORY.at(version).delete(batch));
+    history.clear();
+  }
+}

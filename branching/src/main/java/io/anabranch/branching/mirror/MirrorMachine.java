@@ -1,0 +1,325 @@
+package io.anabranch.branching.mirror;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.BranchDraft;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.Placement;
+import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.store.Batch;
+import io.anabranch.store.LogExtent;
+import io.anabranch.store.TreeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a branch shard's commands. It reads nothing but the replicated state, so replicas agree.
+ */
+public final class MirrorMachine {
+  private final MirrorData data;
+
+  public MirrorMachine(MirrorData data) {
+    this.data = data;
+  }
+
+  /** Returns the trees that this replica needs before it can apply a command. */
+  public Set<TreeId> requires(MirrorCommand command) {
+    MirrorState.Seed seed = data.mirror().seed();
+    return switch (command) {
+      case MirrorCommand.AdoptSeed(long generation)
+          when seed != null && seed.generation() == generation ->
+          seed.localTrees();
+      case MirrorCommand.ApplyEvent(Bytes bytes)
+          when isNext(new LogEntry(bytes))
+              && new LogEntry(bytes).event() instanceof LogEvent.Swapped ->
+          data.tables().shadowTrees();
+      case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
+      default -> Set.of();
+    };
+  }
+
+  public void apply(Batch batch, MirrorCommand command) {
+    switch (command) {
+      case MirrorCommand.Want want -> want(batch, want);
+      case MirrorCommand.BeginSeed begin -> beginSeed(batch, begin);
+      case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);
+      case MirrorCommand.Spool(List<Bytes> entries) -> spool(batch, entries);
+      case MirrorCommand.ApplyCommits(List<Bytes> entries) -> applyCommits(batch, entries);
+      case MirrorCommand.ApplyEvent(Bytes entry) -> applyEvent(batch, new LogEntry(entry));
+      case MirrorCommand.CaughtUp caughtUp -> {
+        if (isAwaited(caughtUp)) {
+          edit(batch, caughtUp.branch(), BranchDraft::caughtUp);
+        }
+      }
+      case MirrorCommand.Order order -> order(batch, order);
+      case MirrorCommand.Resume(DatabaseId id, long step) ->
+          step(batch, data.entry(id), step, null, BranchDraft::resume);
+      case MirrorCommand.Reset(DatabaseId id, long step) ->
+          step(batch, data.entry(id), step, null, BranchDraft::reset);
+      case MirrorCommand.Drop(DatabaseId id) -> reshape(batch, _ -> data.drop(batch, id));
+    }
+  }
+
+  /** Changes a branch, if it exists. */
+  public void edit(Batch batch, DatabaseId id, Consumer<BranchDraft> change) {
+    BranchEntry entry = data.entry(id);
+    if (entry != null) {
+      reshape(batch, reshaping -> reshaping.edit(entry, change));
+    }
+  }
+
+  private void reshape(Batch batch, Consumer<Reshaping> change) {
+    Reshaping reshaping = new Reshaping(data, batch);
+    change.accept(reshaping);
+    reshaping.finish();
+  }
+
+  private void want(Batch batch, MirrorCommand.Want want) {
+    MirrorState mirror = data.mirror();
+    if (want.step() <= mirror.step() || (!want.wanted() && !data.entries().isEmpty())) {
+      return;
+    }
+    data.put(
+        batch,
+        new MirrorState(
+            want.step(), want.wanted(), mirror.nextId(), mirror.tables(), mirror.seed()));
+    if (!want.wanted()) {
+      clearSpool(batch);
+      data.forgetHistory(batch);
+      data.put(batch, MirrorData.FeedPosition.START);
+      reshape(
+          batch,
+          reshaping -> {
+            reshaping.setTables(null);
+            reshaping.setSeed(null);
+          });
+    }
+  }
+
+  private void beginSeed(Batch batch, MirrorCommand.BeginSeed begin) {
+    if (!data.mirror().wanted()) {
+      return;
+    }
+    clearSpool(batch);
+    begin.history().forEach((version, change) -> data.remember(batch, version, change));
+    data.put(batch, new MirrorData.FeedPosition(data.feed().applied(), begin.checkpoint().tail()));
+    reshape(
+        batch,
+        reshaping -> {
+          Tables source = begin.checkpoint().tables().current();
+          Tables local = Tables.create(reshaping.draft(), source.schema());
+          Map<TreeId, TreeId> trees = new HashMap<>();
+          for (Table table : source.schema().tables()) {
+            Placement from = source.placement(table.id());
+            Placement to = local.placement(table.id());
+            trees.put(from.rows(), to.rows());
+            table
+                .indexes()
+                .forEach(index -> trees.put(from.index(index.id()), to.index(index.id())));
+          }
+          reshaping.setSeed(
+              new MirrorState.Seed(
+                  reshaping.draft().newId(),
+                  begin.checkpoint(),
+                  local,
+                  reshaping.draft().definitions(local.trees()),
+                  trees));
+        });
+  }
+
+  private void adoptSeed(Batch batch, long generation) {
+    MirrorState.Seed seed = data.mirror().seed();
+    if (seed == null || seed.generation() != generation) {
+      return;
+    }
+    ProductionTables old = data.mirror().tables();
+    LogTail before = data.feed().applied();
+    data.put(batch, new MirrorData.FeedPosition(seed.checkpoint().tail(), data.feed().received()));
+    reshape(
+        batch,
+        reshaping -> {
+          seed.definitions().forEach(reshaping.draft()::define);
+          ProductionTables source = seed.checkpoint().tables();
+          ProductionTables next = new ProductionTables(seed.tables(), null, source.lastCutId());
+          if (source.shadow() != null) {
+            next =
+                next.after(new LogEvent.BuildStarted(source.shadow().change()), reshaping.draft());
+          }
+          reshaping.setTables(next);
+          reshaping.setSeed(null);
+          if (old != null) {
+            reshaping.editAll(branch -> branch.detach(before, old.current()));
+          }
+          passOrders(reshaping, source.lastCutId());
+        });
+    Failpoints.reach("seed.adopted");
+  }
+
+  private void spool(Batch batch, List<Bytes> entries) {
+    LogTail received = data.feed().received();
+    for (Bytes bytes : entries) {
+      LogEntry entry = new LogEntry(bytes);
+      if (data.mirror().wanted() && entry.follows(received)) {
+        entry.appendTo(batch);
+        received = entry.tail();
+      }
+    }
+    data.put(batch, new MirrorData.FeedPosition(data.feed().applied(), received));
+  }
+
+  private void clearSpool(Batch batch) {
+    LogExtent spool = data.store().logExtent();
+    if (spool.first() <= spool.last()) {
+      batch.trimLog(spool.last());
+    }
+  }
+
+  private boolean isNext(LogEntry entry) {
+    return follows(entry, data.feed().applied());
+  }
+
+  private boolean follows(LogEntry entry, LogTail applied) {
+    return data.mirror().tables() != null && data.mirror().seed() == null && entry.follows(applied);
+  }
+
+  private void applyCommits(Batch batch, List<Bytes> entries) {
+    LogTail applied = data.feed().applied();
+    for (Bytes bytes : entries) {
+      LogEntry entry = new LogEntry(bytes);
+      if (follows(entry, applied)) {
+        data.tables().write(batch, ((LogEvent.Commit) entry.event()).changes());
+        applied = entry.tail();
+      }
+    }
+    advance(batch, applied);
+  }
+
+  private void advance(Batch batch, LogTail applied) {
+    MirrorData.FeedPosition feed = data.feed();
+    if (applied.equals(feed.applied())) {
+      return;
+    }
+    long received = feed.received().position();
+    if (received > feed.applied().position()) {
+      batch.trimLog(Math.min(received, applied.position()));
+    }
+    data.put(
+        batch,
+        new MirrorData.FeedPosition(
+            applied, received > applied.position() ? feed.received() : applied));
+  }
+
+  private void applyEvent(Batch batch, LogEntry entry) {
+    if (!isNext(entry)) {
+      return;
+    }
+    LogEvent event = entry.event();
+    ProductionTables old = data.tables();
+    LogTail before = data.feed().applied();
+    advance(batch, entry.tail());
+    reshape(
+        batch,
+        reshaping -> {
+          ProductionTables next = old.after(event, reshaping.draft());
+          reshaping.setTables(next);
+          if (event instanceof LogEvent.Marker(long cutId)) {
+            for (BranchEntry branch : List.copyOf(data.entries())) {
+              if (branch.order() != null && branch.order().cutId() == cutId) {
+                obey(reshaping, branch, branch.order(), entry.tail(), next.current());
+              }
+            }
+            passOrders(reshaping, cutId);
+          } else if (event instanceof LogEvent.Swapped) {
+            SchemaChange change = old.pending().change();
+            data.remember(batch, old.version(), change);
+            reshaping.editAll(
+                branch -> branch.follow(change, before, old.current(), next.current()));
+          }
+        });
+  }
+
+  /**
+   * A branch that started at a void cut keeps its own rows, unless production's schema has moved
+   * since.
+   */
+  private static void obey(
+      Reshaping reshaping,
+      BranchEntry entry,
+      BranchEntry.CutOrder order,
+      LogTail marker,
+      Tables mirror) {
+    Branch branch = entry.branch();
+    if (order.start()
+        && (branch == null
+            || branch.hold() != null
+            || branch.anchor().productionVersion() != mirror.schema().version())) {
+      branch = BranchDraft.unedited(reshaping.bench(), mirror);
+    }
+    reshaping.edit(
+        new BranchEntry(entry.id(), entry.name(), entry.step(), null, branch),
+        draft -> {
+          if (order.start()) {
+            draft.startAt(order.cutId(), marker);
+          }
+          if (order.pause()) {
+            draft.pauseAt(order.cutId(), marker, mirror);
+          }
+        });
+  }
+
+  /**
+   * Drops the orders whose markers can no longer come. The catalog sees that, and makes another
+   * cut.
+   */
+  private void passOrders(Reshaping reshaping, long cutId) {
+    for (BranchEntry entry : List.copyOf(data.entries())) {
+      if (entry.order() != null && entry.order().cutId() <= cutId) {
+        reshaping.edit(
+            new BranchEntry(entry.id(), entry.name(), entry.step(), null, entry.branch()), _ -> {});
+      }
+    }
+  }
+
+  private void order(Batch batch, MirrorCommand.Order order) {
+    ProductionTables tables = data.mirror().tables();
+    BranchEntry entry = data.entry(order.branch());
+    if (entry == null && order.name() != null && !data.wasDropped(order.branch())) {
+      entry = new BranchEntry(order.branch(), order.name(), Long.MIN_VALUE, null, null);
+    }
+    boolean passed = tables != null && tables.lastCutId() >= order.order().cutId();
+    step(batch, entry, order.step(), passed ? null : order.order(), BranchDraft::resume);
+  }
+
+  private void step(
+      Batch batch,
+      @Nullable BranchEntry entry,
+      long step,
+      BranchEntry.@Nullable CutOrder order,
+      Consumer<BranchDraft> change) {
+    if (entry != null && step > entry.step()) {
+      reshape(
+          batch,
+          reshaping ->
+              reshaping.edit(
+                  new BranchEntry(entry.id(), entry.name(), step, order, entry.branch()), change));
+    }
+  }
+
+  private boolean isAwaited(MirrorCommand.CaughtUp command) {
+    Branch branch = data.branch(command.branch());
+    return branch != null
+        && branch.catchUp() != null
+        && branch.catchUp().trees().equals(command.trees());
+  }
+}

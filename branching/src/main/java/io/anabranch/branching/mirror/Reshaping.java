@@ -1,0 +1,99 @@
+package io.anabranch.branching.mirror;
+
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.BranchDraft;
+import io.anabranch.branching.branch.Workbench;
+import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.store.Batch;
+import io.anabranch.store.FreezeId;
+import io.anabranch.store.TreeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One command that changes which trees a branch shard wants. {@link #finish} ends it. */
+final class Reshaping {
+  private final MirrorData data;
+  private final Batch batch;
+  private final Workbench bench;
+  private @Nullable ProductionTables tables;
+  private MirrorState.@Nullable Seed seed;
+
+  Reshaping(MirrorData data, Batch batch) {
+    this.data = data;
+    this.batch = batch;
+    tables = data.mirror().tables();
+    seed = data.mirror().seed();
+    Set<TreeId> complete = new HashSet<>();
+    data.branches()
+        .map(Branch::fed)
+        .filter(Objects::nonNull)
+        .forEach(base -> complete.addAll(base.trees()));
+    bench =
+        new Workbench(
+            batch,
+            data.store(),
+            new ForestDraft(data.store().forest(), data.mirror().nextId()),
+            data.history(),
+            complete);
+    setTables(tables);
+  }
+
+  Workbench bench() {
+    return bench;
+  }
+
+  ForestDraft draft() {
+    return bench.draft();
+  }
+
+  void setTables(@Nullable ProductionTables next) {
+    tables = next;
+    if (next != null) {
+      bench.complete().addAll(next.current().trees());
+    }
+  }
+
+  void setSeed(MirrorState.@Nullable Seed next) {
+    seed = next;
+  }
+
+  /** Stores an entry, after changing its branch if that has started. */
+  void edit(BranchEntry entry, Consumer<BranchDraft> change) {
+    Branch branch = entry.branch();
+    if (branch == null) {
+      data.put(batch, entry);
+      return;
+    }
+    BranchDraft next = new BranchDraft(bench, branch);
+    change.accept(next);
+    data.put(batch, entry.with(next.finish(Objects.requireNonNull(tables).current())));
+  }
+
+  void editAll(Consumer<BranchDraft> change) {
+    List.copyOf(data.entries()).forEach(entry -> edit(entry, change));
+  }
+
+  void finish() {
+    data.put(
+        batch,
+        new MirrorState(
+            data.mirror().step(), data.mirror().wanted(), draft().nextId(), tables, seed));
+    Set<TreeId> wanted = tables == null ? new HashSet<>() : tables.trees();
+    Map<FreezeId, Set<TreeId>> freezes = new HashMap<>();
+    data.branches()
+        .forEach(branch -> {
+          wanted.addAll(branch.trees());
+          if (branch.hold() != null) {
+            freezes.put(branch.hold().freeze(), Set.copyOf(branch.hold().frozen().keySet()));
+          }
+        });
+    batch.reshape(draft().forest(wanted, freezes));
+  }
+}

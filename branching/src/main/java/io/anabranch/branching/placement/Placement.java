@@ -1,0 +1,31 @@
+package io.anabranch.branching.placement;
+
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.store.TreeId;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The trees that hold one table.
+ *
+ * @param guards rules for the constraints that the table's source does not already enforce
+ */
+public record Placement(TreeId rows, Map<IndexId, TreeId> indexes, List<Guard> guards) {
+  /** A rule tree, and the error of a row for which its condition is false. */
+  public record Guard(TreeId tree, SqlState state, String reason) {}
+
+  public TreeId index(IndexId index) {
+    return Objects.requireNonNull(indexes.get(index), "unplaced index");
+  }
+
+  public Set<TreeId> trees() {
+    Set<TreeId> trees = new HashSet<>(indexes.values());
+    trees.add(rows);
+    guards.forEach(guard -> trees.add(guard.tree()));
+    return trees;
+  }
+}

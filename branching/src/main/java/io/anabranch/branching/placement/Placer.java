@@ -1,0 +1,119 @@
+package io.anabranch.branching.placement;
+
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Decides which trees hold a table that is made from another. */
+public final class Placer {
+  private final Function<TreeDef.Derived, TreeId> derive;
+
+  public Placer(Function<TreeDef.Derived, TreeId> derive) {
+    this.derive = derive;
+  }
+
+  /** Places a table whose rows are stored in its own layout. */
+  public Placement stored(Table source, TreeId sourceRows, Table target, RowMapping mapping) {
+    TreeId rows =
+        Translator.isIdentity(mapping)
+            ? sourceRows
+            : derive.apply(new TreeDef.Rows(sourceRows, null, mapping));
+    return place(source, target, mapping, rows, UnaryOperator.identity());
+  }
+
+  /** Places a table that is translated from its source's rows on each read. */
+  public Placement projected(Table source, TreeId sourceRows, Table target, RowMapping mapping) {
+    Map<ColumnId, Expr> values = values(mapping);
+    return place(source, target, mapping, sourceRows, expr -> Exprs.substitute(expr, values));
+  }
+
+  /**
+   * Returns whether a mapping only picks columns and adds constants, so that no row can fail it.
+   */
+  public static boolean isProjection(RowMapping mapping) {
+    return Translator.keepsKey(mapping)
+        && mapping.values().stream()
+            .allMatch(value -> value instanceof Expr.ColumnRef || value instanceof Expr.Constant);
+  }
+
+  private Placement place(
+      Table source, Table target, RowMapping mapping, TreeId rows, UnaryOperator<Expr> overRows) {
+    Map<IndexId, TreeId> indexes = new HashMap<>();
+    for (Index index : target.indexes()) {
+      List<Index.Part> parts =
+          index.parts().stream()
+              .map(part ->
+                  new Index.Part(
+                      overRows.apply(part.value()), part.descending(), part.nullsFirst()))
+              .toList();
+      Expr predicate = index.predicate() == null ? null : overRows.apply(index.predicate());
+      indexes.put(
+          index.id(),
+          derive.apply(new TreeDef.Entries(rows, null, parts, predicate, index.unique())));
+    }
+    Map<ColumnId, Expr> values = values(mapping);
+    List<Placement.Guard> guards = new ArrayList<>();
+    for (Column column : target.columns()) {
+      if (column.notNull() && !neverNull(Objects.requireNonNull(values.get(column.id())), source)) {
+        Expr condition =
+            new Expr.Not(new Expr.IsNull(new Expr.ColumnRef(column.type(), column.id())));
+        guards.add(
+            new Placement.Guard(
+                derive.apply(new TreeDef.Rule(rows, null, overRows.apply(condition))),
+                SqlState.NOT_NULL_VIOLATION,
+                "column \"%s\" of relation \"%s\" contains null values"
+                    .formatted(column.name(), target.name())));
+      }
+    }
+    for (Check check : target.checks()) {
+      Expr overSource = Exprs.substitute(check.condition(), values);
+      if (source.checks().stream().noneMatch(enforced -> enforced.condition().equals(overSource))) {
+        guards.add(
+            new Placement.Guard(
+                derive.apply(new TreeDef.Rule(rows, null, overRows.apply(check.condition()))),
+                SqlState.CHECK_VIOLATION,
+                "check constraint \"%s\" of relation \"%s\" is violated by some row"
+                    .formatted(check.name(), target.name())));
+      }
+    }
+    return new Placement(rows, indexes, guards);
+  }
+
+  private static boolean neverNull(Expr value, Table source) {
+    return switch (value) {
+      case Expr.Constant constant -> constant.value() != null;
+      case Expr.ColumnRef reference ->
+          source.columns().stream()
+              .anyMatch(column -> column.id().equals(reference.column()) && column.notNull());
+      case Expr.Cast cast ->
+          cast.operand().type().kind() != Type.Kind.JSONB && neverNull(cast.operand(), source);
+      default -> false;
+    };
+  }
+
+  private static Map<ColumnId, Expr> values(RowMapping mapping) {
+    Map<ColumnId, Expr> values = new HashMap<>();
+    for (int i = 0; i < mapping.values().size(); i++) {
+      values.put(mapping.to().fields().get(i).id(), mapping.values().get(i));
+    }
+    return values;
+  }
+}

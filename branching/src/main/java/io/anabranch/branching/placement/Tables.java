@@ -1,0 +1,86 @@
+package io.anabranch.branching.placement;
+
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** A schema whose tables are written: production's, a mirror's, or a branch's own rows. */
+public record Tables(Schema schema, Map<TableId, Placement> placements) {
+  public static final Tables NONE = new Tables(Schema.EMPTY, Map.of());
+
+  /** Returns new, empty tables. */
+  public static Tables create(ForestDraft draft, Schema schema) {
+    Map<TableId, Placement> placements = new HashMap<>();
+    schema.tables().forEach(table -> placements.put(table.id(), empty(draft, table)));
+    return new Tables(schema, placements);
+  }
+
+  private static Placement empty(ForestDraft draft, Table table) {
+    return new Placer(draft::derive)
+        .stored(table, draft.root(table.layout()), table, RowMapping.identity(table.layout()));
+  }
+
+  public Placement placement(TableId table) {
+    return Objects.requireNonNull(placements.get(table), "unplaced table");
+  }
+
+  /** Returns these tables after a change, with shadows for whatever must be built. */
+  public Tables shadow(ForestDraft draft, SchemaChange change) {
+    Map<TableId, Placement> next = new HashMap<>(placements);
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case TableChange.Created(Table after) -> next.put(after.id(), empty(draft, after));
+        case TableChange.Dropped(Table before) -> next.remove(before.id());
+        case TableChange.Altered(Table before, Table after, RowMapping rows) -> {
+          next.remove(before.id());
+          next.put(
+              after.id(),
+              new Placer(draft::derive).stored(before, placement(before.id()).rows(), after, rows));
+        }
+      }
+    }
+    return new Tables(change.applyTo(schema), next);
+  }
+
+  /** Turns shadows into roots. Writes enforce the constraints from now on, so the guards go. */
+  public Tables promote(ForestDraft draft) {
+    Map<TableId, Placement> promoted = new HashMap<>();
+    for (Table table : schema.tables()) {
+      Placement placement = placement(table.id());
+      draft.define(placement.rows(), new TreeDef.Root(table.layout()));
+      promoted.put(table.id(), new Placement(placement.rows(), placement.indexes(), List.of()));
+    }
+    return new Tables(schema, promoted);
+  }
+
+  public Set<TreeId> trees() {
+    Set<TreeId> trees = new HashSet<>();
+    placements.values().forEach(placement -> trees.addAll(placement.trees()));
+    return trees;
+  }
+
+  public List<SwitchRequests.TableSize> sizes(Store store) {
+    return schema.tables().stream()
+        .map(table -> {
+          Placement placement = placement(table.id());
+          return new SwitchRequests.TableSize(
+              table.id(),
+              store.tree(placement.rows(), null).count(),
+              placement.trees().stream().mapToLong(store::diskBytes).sum());
+        })
+        .toList();
+  }
+}

@@ -1,0 +1,100 @@
+package io.anabranch.branching.production;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.support.Folders;
+import io.anabranch.branching.support.Handlers;
+import io.anabranch.branching.support.Leases;
+import io.anabranch.branching.support.MetaKey;
+import io.anabranch.branching.support.Waiters;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import io.anabranch.net.files.FileManifest;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.Store;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** Lends this replica's files to a mirror that is being seeded. */
+final class CheckpointServer implements AutoCloseable {
+  /** A checkpoint pins files that compaction would free, so few may exist at once. */
+  private static final int MAX_CHECKPOINTS = 2;
+
+  private static final Duration CATCH_UP = Duration.ofSeconds(1);
+  private final NodeId self;
+  private final Path root;
+  private final Leases<String, Path> leases;
+  private final Transport.Registration files;
+
+  CheckpointServer(
+      ShardHost host,
+      Transport transport,
+      Supplier<ProductionData> data,
+      Waiters waiters,
+      Handlers handlers) {
+    self = transport.self();
+    root = host.folder().resolve("lent");
+    Folders.delete(root);
+    leases =
+        new Leases<>(
+            host,
+            MAX_CHECKPOINTS,
+            folder -> host.scheduler().offload(() -> Folders.delete(folder)));
+    files =
+        new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
+            .serve(LogServer.READERS, leases::use);
+    handlers.serve(
+        FeedRequests.LeaseCheckpoint.class,
+        LogServer.READERS,
+        lease -> {
+          BooleanSupplier current = () -> data.get().position() >= lease.leastPosition();
+          return waiters
+              .until(current, CATCH_UP)
+              .thenCompose(_ -> {
+                if (!current.getAsBoolean()) {
+                  throw new CallException.NotDelivered(self + " is behind");
+                }
+                Store store = data.get().store();
+                String id = Long.toHexString(host.scheduler().random().nextLong());
+                return host.scheduler().offload(() -> checkpoint(store, id));
+              });
+        });
+    handlers.serve(
+        FeedRequests.ReleaseCheckpoint.class,
+        LogServer.READERS,
+        release -> CompletableFuture.completedFuture(leases.release(release.id())));
+  }
+
+  private FeedRequests.Checkpoint checkpoint(Store store, String id) {
+    Path folder = root.resolve(id);
+    Folders.create(root);
+    Map<Bytes, Bytes> meta =
+        store.export(folder, List.of(ProductionData.TAIL.key(), ProductionData.STATE.key()));
+    leases.grant(id, folder);
+    Failpoints.reach("seed.checkpointed");
+    return new FeedRequests.Checkpoint(
+        self,
+        FileManifest.of(id, folder),
+        read(meta, ProductionData.TAIL).orElse(LogTail.START),
+        read(meta, ProductionData.STATE).orElse(ProductionData.State.NONE).tables());
+  }
+
+  private static <T> Optional<T> read(Map<Bytes, Bytes> meta, MetaKey<T> key) {
+    return Optional.ofNullable(meta.get(key.key())).map(key::decode);
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+}

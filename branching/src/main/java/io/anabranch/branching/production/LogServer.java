@@ -1,0 +1,92 @@
+package io.anabranch.branching.production;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.support.Handlers;
+import io.anabranch.branching.support.Waiters;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.net.NodeKind;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.LogExtent;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Hands the change log to the mirror. It keeps nothing for a reader, so none can stall production.
+ */
+record LogServer(ShardHost host, Supplier<ProductionData> data, Waiters waiters) {
+  static final Set<NodeKind> READERS = Set.of(NodeKind.BRANCH_SHARD);
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int SLICE_BYTES = 16 << 20;
+
+  void register(Handlers handlers) {
+    handlers.serveAsLeader(
+        FeedRequests.ReadLog.class,
+        READERS,
+        read ->
+            waiters
+                .until(
+                    () -> data.get().position() >= read.from(),
+                    Duration.ofMillis(read.waitMillis()))
+                .thenCompose(_ -> page(read)));
+    handlers.serveAsLeader(
+        FeedRequests.ReadHistory.class,
+        READERS,
+        read -> CompletableFuture.completedFuture(history(read)));
+  }
+
+  private FeedRequests.Changes history(FeedRequests.ReadHistory read) {
+    NavigableMap<Long, SchemaChange> changes = new TreeMap<>();
+    for (long version = read.fromVersion(); version < read.toVersion(); version++) {
+      changes.put(version, ProductionData.HISTORY.at(version).read(host.store()).orElseThrow());
+    }
+    return new FeedRequests.Changes(changes);
+  }
+
+  private CompletableFuture<FeedRequests.LogPage> page(FeedRequests.ReadLog read) {
+    Store store = data.get().store();
+    long last = data.get().position();
+    LogExtent held = store.logExtent();
+    long first = held.first() <= held.last() ? held.first() : last + 1;
+    if (read.from() < first || read.from() > last) {
+      return CompletableFuture.completedFuture(new FeedRequests.LogPage(List.of(), 0, first, last));
+    }
+    return host.scheduler()
+        .offload(() -> {
+          List<Bytes> entries = entries(store, read.from());
+          if (entries.isEmpty() || entries.getFirst().length() <= SLICE_BYTES) {
+            return new FeedRequests.LogPage(
+                entries.stream().takeWhile(entry -> entry.length() <= SLICE_BYTES).toList(),
+                0,
+                first,
+                last);
+          }
+          byte[] entry = entries.getFirst().array();
+          int end = Math.min(entry.length, read.offset() + SLICE_BYTES);
+          return new FeedRequests.LogPage(
+              List.of(Bytes.wrap(Arrays.copyOfRange(entry, read.offset(), end))),
+              entry.length - end,
+              first,
+              last);
+        });
+  }
+
+  private List<Bytes> entries(Store store, long from) {
+    try {
+      return store.readLog(from, PAGE_BYTES);
+    } catch (StoreException e) {
+      if (e.kind() == StoreException.Kind.DAMAGED) {
+        host.loop().execute(() -> host.refetch("the change log is damaged: " + e.getMessage()));
+      }
+      throw e;
+    }
+  }
+}

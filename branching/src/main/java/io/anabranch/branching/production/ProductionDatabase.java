@@ -1,0 +1,77 @@
+package io.anabranch.branching.production;
+
+import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.read.PlacedReader;
+import io.anabranch.branching.read.TableMisfits;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Production on one shard, as transactions see it. */
+record ProductionDatabase(ProductionTables tables) implements Database {
+  @Override
+  public Schema schema() {
+    return tables.current().schema();
+  }
+
+  @Override
+  public TableReader table(TableId table, StoreReader store) {
+    return PlacedReader.of(tables.current(), table, store);
+  }
+
+  @Override
+  public TableReader shadow(TableId table, StoreReader store) {
+    return PlacedReader.of(tables.pending().tables(), table, store);
+  }
+
+  @Override
+  public boolean hasMisfits(TableId table, StoreReader store) {
+    return false;
+  }
+
+  @Override
+  public boolean switchPlanned() {
+    return true;
+  }
+
+  @Override
+  public Set<TreeId> switchTrees() {
+    return tables.shadowTrees();
+  }
+
+  @Override
+  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+    List<TableMisfits> altered = new ArrayList<>();
+    for (TableChange change : tables.pending().change().tables()) {
+      if (change instanceof TableChange.Altered(Table before, Table after, RowMapping rows)) {
+        altered.add(
+            new TableMisfits(
+                before,
+                after,
+                tables.pending().tables().placement(after.id()),
+                Translator.keepsKey(rows),
+                Trees.live(store)));
+      }
+    }
+    return TableMisfits.list(altered, limit);
+  }
+
+  @Override
+  public List<SwitchRequests.TableSize> sizes(Store store) {
+    return tables.current().sizes(store);
+  }
+}

@@ -1,0 +1,146 @@
+package io.anabranch.branching.production;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Wire;
+import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.support.Handlers;
+import io.anabranch.branching.support.Waiters;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.store.Batch;
+import io.anabranch.store.TreeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A shard of production: its tables, and the change log that its mirror reads. */
+public final class ProductionRole implements ShardRole {
+  private static final Duration TRIM_EVERY = Duration.ofSeconds(1);
+
+  /** The role's one command of its own, so that every replica keeps the same log. */
+  record Trim(long through) {}
+
+  private final ShardHost host;
+  private final LogRetention retention;
+  private final Waiters waiters;
+  private final Handlers handlers;
+  private final CheckpointServer checkpoints;
+  private final PinServer pins;
+  private @Nullable ProductionData data;
+  private Loop.@Nullable Timer trimming;
+
+  public ProductionRole(ShardHost host, Transport transport, LogRetention retention) {
+    this.host = host;
+    this.retention = retention;
+    waiters = new Waiters(host.loop());
+    handlers = new Handlers(host, transport);
+    new LogServer(host, this::data, waiters).register(handlers);
+    checkpoints = new CheckpointServer(host, transport, this::data, waiters, handlers);
+    pins = new PinServer(host, this::data, handlers);
+  }
+
+  private ProductionData data() {
+    if (data == null) {
+      throw new CallException.NotDelivered("the shard is starting");
+    }
+    return data;
+  }
+
+  @Override
+  public void load() {
+    data = new ProductionData(host.store());
+    pins.close();
+  }
+
+  @Override
+  public @Nullable Database database(DatabaseId id) {
+    return id.equals(DatabaseId.PRODUCTION) ? new ProductionDatabase(data().tables()) : null;
+  }
+
+  @Override
+  public long position(DatabaseId id) {
+    return data().position();
+  }
+
+  @Override
+  public void admit(DatabaseId id, long bytes) {}
+
+  @Override
+  public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
+    return data().record(batch, new LogEvent.Commit(changes), epochMillis);
+  }
+
+  @Override
+  public long mark(Batch batch, long cutId, long epochMillis) {
+    return data().record(batch, new LogEvent.Marker(cutId), epochMillis);
+  }
+
+  @Override
+  public void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
+    data().record(batch, new LogEvent.BuildStarted(plan.change()), epochMillis);
+  }
+
+  @Override
+  public void cancelSwitch(Batch batch, DatabaseId id, long epochMillis) {
+    data().record(batch, new LogEvent.BuildCancelled(), epochMillis);
+  }
+
+  @Override
+  public long swap(Batch batch, DatabaseId id, long epochMillis) {
+    return data().record(batch, new LogEvent.Swapped(), epochMillis);
+  }
+
+  @Override
+  public Set<TreeId> requires(Bytes command) {
+    return Set.of();
+  }
+
+  @Override
+  public void apply(Batch batch, Bytes command) {
+    batch.trimLog(Wire.decode(Trim.class, command).through());
+  }
+
+  @Override
+  public void applied() {
+    waiters.check();
+  }
+
+  @Override
+  public void startLeading() {
+    trimming = host.loop().schedule(TRIM_EVERY, this::trim);
+  }
+
+  private void trim() {
+    long through =
+        host.store()
+            .trimPoint(
+                retention.bytes(), host.scheduler().epochMillis() - retention.age().toMillis());
+    if (through >= host.store().logExtent().first()) {
+      host.propose(Wire.encode(Trim.class, new Trim(through)));
+    }
+    startLeading();
+  }
+
+  @Override
+  public void stopLeading() {
+    if (trimming != null) {
+      trimming.cancel();
+    }
+  }
+
+  @Override
+  public void close() {
+    stopLeading();
+    handlers.close();
+    checkpoints.close();
+    pins.close();
+  }
+}

@@ -1,0 +1,91 @@
+package io.anabranch.branching.read;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.placement.Placement;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeReader;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a table from the trees of one placement. */
+public final class PlacedReader implements TableReader {
+  private final Table table;
+  private final Placement placement;
+  private final Trees trees;
+  private final TreeReader rows;
+  private final @Nullable Translator onRead;
+
+  /** Reads rows as they are stored or, given a projection, through it. */
+  public PlacedReader(
+      Table table, Placement placement, Trees trees, @Nullable RowMapping projection) {
+    this.table = table;
+    this.placement = placement;
+    this.trees = trees;
+    rows = trees.open(placement.rows());
+    onRead = projection == null ? null : new Translator(projection);
+  }
+
+  public static PlacedReader of(Tables tables, TableId table, StoreReader store) {
+    return new PlacedReader(
+        tables.schema().table(table), tables.placement(table), Trees.live(store), null);
+  }
+
+  @Override
+  public @Nullable Bytes get(Bytes key) {
+    Bytes row = rows.get(key);
+    return row == null ? null : project(row);
+  }
+
+  @Override
+  public RowCursor scan(KeyRange range, boolean reverse) {
+    RowCursor cursor = rows.scan(range, reverse);
+    return onRead == null ? cursor : new MappedCursor(cursor, entry -> project(entry.value()));
+  }
+
+  @Override
+  public RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse) {
+    return scanIndex(index, range, reverse, _ -> true);
+  }
+
+  /** Scans an index for the rows whose keys pass a test. */
+  public RowCursor scanIndex(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
+    Index index =
+        table.indexes().stream()
+            .filter(candidate -> candidate.id().equals(id))
+            .findFirst()
+            .orElseThrow();
+    EntryEncoder encoder = new EntryEncoder(table.layout(), index.parts(), null);
+    return new MappedCursor(
+        trees.open(placement.index(id)).scan(range, reverse),
+        entry -> {
+          Bytes key = encoder.rowKey(entry.key());
+          if (!shows.test(key)) {
+            return null;
+          }
+          Bytes row = get(key);
+          if (row == null) {
+            throw new SqlException(
+                SqlState.DATA_CORRUPTED,
+                "index \"%s\" has an entry with no row".formatted(index.name()));
+          }
+          return row;
+        });
+  }
+
+  private Bytes project(Bytes row) {
+    return onRead == null ? row : onRead.translate(row).row();
+  }
+}
