@@ -191,18 +191,33 @@ final class Replica {
     boolean worthy = request.last().reaches(log.last()) && admission.mayVoteFor(request.last());
     boolean granted =
         switch (request.round()) {
-          case PRE_VOTE -> worthy;
+          case PRE_VOTE -> worthy && !winsTie(candidate, request.last());
           case VOTE -> worthy && (votedFor == null || votedFor.equals(candidate));
           case CONFIRM -> candidate.equals(votedFor);
         };
     if (granted) {
-      if (request.round() == Round.VOTE) {
+      if (preVote) {
+        giveWay();
+      } else if (request.round() == Round.VOTE) {
         resetTimer();
         abandonElection();
         log.save(log.ballot().withVote(term(), candidate));
       }
       log.whenDurable(() -> send(candidate, new Vote(request.term(), request.round())));
     }
+  }
+
+  /** Of two equals that stand at the same moment, one must give way, or they split the vote. */
+  private boolean winsTie(NodeId rival, Position rivalLast) {
+    return election != null
+        && electionTicks < Ticks.HEARTBEAT
+        && rivalLast.equals(log.last())
+        && config.members().indexOf(config.self()) < config.members().indexOf(rival);
+  }
+
+  private void giveWay() {
+    abandonElection();
+    patience = Math.max(patience, electionTicks + Ticks.HEARTBEAT);
   }
 
   /** Leaves any role, and records the term and this replica's vote in it. */

@@ -8,6 +8,7 @@ import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.log.Disk;
 import io.anabranch.simulation.SimulatedProcess;
@@ -30,6 +31,7 @@ final class HashMachine implements StateMachine<Long> {
   private final Member member;
   private final SimulatedProcess process;
   private final Loop loop;
+  private final long termAtStart;
   private RaftGroup<Long> group;
   private State state;
   private long term;
@@ -43,6 +45,8 @@ final class HashMachine implements StateMachine<Long> {
     this.process = process;
     loop = process.loop("machine");
     state = member.durable;
+    // A stop token proves that the disk forgot nothing, so the peers need not be asked.
+    termAtStart = member.stoppedCleanly ? 0 : history.servedTerm();
   }
 
   void open(RaftConfig config, Transport transport, Disk disk) throws IOException {
@@ -60,6 +64,12 @@ final class HashMachine implements StateMachine<Long> {
 
   private void act() {
     loop.schedule(world.between(Duration.ofMillis(1), Duration.ofMillis(150)), this::act);
+    RaftStatus status = group.status();
+    world.check(
+        status.role() == RaftStatus.Role.RECOVERING || status.term() >= termAtStart,
+        "a replica past the gate knows every term that it could have voted a leader into",
+        member.id,
+        status);
     if (term != 0 && world.chance(0.3)) {
       read();
     } else if (term != 0 && member.writing) {

@@ -22,6 +22,7 @@ final class History {
   private final Map<Long, NodeId> leaders = new HashMap<>();
   private final Map<Long, Long> committedAt = new HashMap<>();
   private final Set<Long> refused = new HashSet<>();
+  private final NavigableMap<Long, Long> acknowledgedBefore = new TreeMap<>();
   private long lastId;
   private long acknowledged;
 
@@ -68,7 +69,10 @@ final class History {
         state);
   }
 
-  private final NavigableMap<Long, Long> acknowledgedBefore = new TreeMap<>();
+  /** Returns the highest term in which a leader has served. */
+  long servedTerm() {
+    return leaders.keySet().stream().mapToLong(term -> term).max().orElse(0);
+  }
 
   void acknowledge(long term, long id, long count) {
     world.count("write");

@@ -33,6 +33,7 @@ final class Member {
   State durable = State.EMPTY;
   boolean writing = true;
   boolean needsInstall;
+  boolean stoppedCleanly;
 
   /** What happens to the disk between this life and the next. */
   Runnable whileDown = () -> {};
@@ -57,6 +58,7 @@ final class Member {
     process.onCrash(() ->
         world.after(world.between(Duration.ofMillis(1), Duration.ofSeconds(3)), this::restart));
     machine = new HashMachine(world, history, this, process);
+    stoppedCleanly = false;
     try {
       machine.open(
           config, network.join(process, id, NodeKind.PRODUCTION_SHARD), disk.mount(process));
@@ -66,6 +68,7 @@ final class Member {
   }
 
   private void restart() {
+
     if (world.chance(0.7)) {
       disk.losePower();
     }
@@ -76,6 +79,7 @@ final class Member {
   }
 
   void stopCleanly() {
+    stoppedCleanly = true;
     SimulatedProcess stopping = process;
     RaftGroup<Long> group = machine.group();
     stopping
@@ -99,8 +103,15 @@ final class Member {
 
   /** Goes down, and comes back with an earlier disk, of which the first is empty. */
   void rollBack() {
+    rollBackTo(world.pick(images));
+  }
+
+  void forgetSinceLastImage() {
+    rollBackTo(images.getLast());
+  }
+
+  private void rollBackTo(Image image) {
     lose(() -> {
-      Image image = world.pick(images);
       world.count(image.equals(images.getFirst()) ? "empty disk" : "old disk");
       disk = image.disk().image();
       durable = image.state();

@@ -72,7 +72,7 @@ class RaftSimulationTest {
       network.loseWithChance(world.pick(List.of(0.0, 0.0, 0.01, 0.1)));
       // Each run has its own mix, because one kind of fault can hide what another would show.
       var faults = new ArrayList<Consumer<Member>>(List.of(member -> member.process.crash()));
-      allFaults().stream().filter(_ -> world.chance(0.6)).forEach(faults::add);
+      allFaults(director).stream().filter(_ -> world.chance(0.6)).forEach(faults::add);
       Duration calm = world.pick(List.of(Duration.ofMillis(800), Duration.ofSeconds(3)));
       while (world.nanos() < Duration.ofSeconds(25).toNanos()) {
         director.sleep(world.between(Duration.ofMillis(10), calm));
@@ -92,7 +92,7 @@ class RaftSimulationTest {
       return world.pick(!leaders.isEmpty() && world.chance(0.4) ? leaders : members);
     }
 
-    private List<Consumer<Member>> allFaults() {
+    private List<Consumer<Member>> allFaults(Scheduler director) {
       return List.of(
           member -> member.disk.crashWhileSyncing(),
           _ -> members.forEach(member -> member.process.crash()),
@@ -106,12 +106,56 @@ class RaftSimulationTest {
           member -> member.process.pause(length()),
           member -> member.machine.stall(length()),
           member -> member.machine.group().handOver(),
-          member ->
-              network.cut((from, to) -> from.equals(member.id) != to.equals(member.id), length()),
+          member -> isolate(member, length()),
           member -> network.cut((from, _) -> from.equals(member.id), length()),
           member -> network.cut((_, to) -> to.equals(member.id), length()),
           _ -> split(),
-          _ -> split());
+          _ -> split(),
+          member -> ambush(member, director),
+          _ -> huntLeaders(director));
+    }
+
+    /**
+     * Leaves a deposed leader believing that it leads, next to a voter that forgot the election.
+     */
+    private void ambush(Member deposed, Scheduler director) {
+      Member voter = world.pick(members);
+      voter.takeImage();
+      deposed.process.pause(Duration.ofMillis(900));
+      network.cut(
+          (from, to) ->
+              from.equals(deposed.id) != to.equals(deposed.id)
+                  && !from.equals(voter.id)
+                  && !to.equals(voter.id),
+          length().plusSeconds(1));
+      director.sleep(world.between(Duration.ofMillis(350), Duration.ofMillis(900)));
+      if (voter.process.alive()) {
+        ifOthersAreWhole(voter, voter::forgetSinceLastImage);
+        if (world.chance(0.5)) {
+          network.cut((from, to) -> to.equals(voter.id) && !from.equals(deposed.id), length());
+        }
+      }
+    }
+
+    /** Cuts off each leader in its first moments, which leaves logs of many unfinished terms. */
+    private void huntLeaders(Scheduler director) {
+      long huntedTerm = 0;
+      for (long end = world.nanos() + length().plusSeconds(1).toNanos(); world.nanos() < end; ) {
+        director.sleep(Duration.ofMillis(1));
+        for (Member member : members) {
+          RaftStatus status = member.machine.group().status();
+          if (status.role() == RaftStatus.Role.LEADER && status.term() > huntedTerm) {
+            huntedTerm = status.term();
+            world.after(
+                world.between(Duration.ofNanos(1000), Duration.ofMillis(20)),
+                () -> isolate(member, Duration.ofMillis(600)));
+          }
+        }
+      }
+    }
+
+    private void isolate(Member member, Duration length) {
+      network.cut((from, to) -> from.equals(member.id) != to.equals(member.id), length);
     }
 
     private void split() {

@@ -1,0 +1,91 @@
+package io.anabranch.raft.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SegmentsTest {
+  private final Scheduler scheduler = new SystemScheduler();
+  @TempDir Path folder;
+
+  private Segments open(long applied, boolean hasPeers) throws IOException {
+    return new Segments(new FolderDisk(folder), scheduler, 4096, applied, hasPeers);
+  }
+
+  private void close(Segments segments) throws IOException {
+    segments.quiet().join();
+    segments.close();
+  }
+
+  /** Opens the log, writes each list in one go, and closes it. */
+  private void write(List<List<String>> writes) throws IOException {
+    Segments segments = open(0, true);
+    segments.quiet().join();
+    for (List<String> texts : writes) {
+      assertThat(
+              segments.append(
+                  texts.stream()
+                      .map(text -> new Entry(1, Entry.Kind.COMMAND, Bytes.utf8(text)))
+                      .toList()))
+          .isEqualTo(texts.size());
+    }
+    close(segments);
+  }
+
+  private void spoil(String text) throws IOException {
+    for (String name : new FolderDisk(folder).list()) {
+      if (name.endsWith(".segment") && Files.size(folder.resolve(name)) == 4096) {
+        String content = Files.readString(folder.resolve(name), StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            folder.resolve(name),
+            content.replace(text, text.toUpperCase(Locale.ROOT)),
+            StandardCharsets.ISO_8859_1);
+      }
+    }
+  }
+
+  private Terms recover(long applied, boolean hasPeers) throws IOException {
+    Segments segments = open(applied, hasPeers);
+    Terms terms = segments.terms();
+    close(segments);
+    return terms;
+  }
+
+  @Test
+  void tornLastWriteIsDroppedEvenIfItsEndSurvived() throws IOException {
+    write(List.of(List.of("first"), List.of("second", "third")));
+    spoil("second");
+    assertThat(recover(0, false).lastIndex()).isEqualTo(1);
+    write(List.of(List.of("latest")));
+    assertThat(recover(0, false).lastIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void damageIsRefusedAloneAndCutOffAmongPeers() throws IOException {
+    write(List.of(List.of("first"), List.of("second"), List.of("third")));
+    spoil("second");
+    assertThatThrownBy(() -> open(0, false)).hasMessageContaining("damaged");
+    assertThat(recover(0, true).lastIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void damageBehindTheStateCostsOnlyOldEntries() throws IOException {
+    write(List.of(List.of("first"), List.of("second")));
+    write(List.of(List.of("third")));
+    spoil("first");
+    Terms terms = recover(2, false);
+    assertThat(terms.baseIndex()).isEqualTo(2);
+    assertThat(terms.lastIndex()).isEqualTo(3);
+  }
+}
