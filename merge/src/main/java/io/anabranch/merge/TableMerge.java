@@ -156,7 +156,7 @@ final class TableMerge {
     conflicts.attempt(
         () ->
             new Conflicts.Subject(
-                present.object(production.table()),
+                old.orElse(present).object(base),
                 describe(old, base),
                 describe(ours, production.table()),
                 describe(theirs, branch.table())),

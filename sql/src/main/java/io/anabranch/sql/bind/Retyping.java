@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,8 +82,14 @@ public final class Retyping {
   }
 
   private static List<Expr> operands(Expr node, UnaryOperator<Expr> loosen) {
-    List<Expr> loose = Exprs.children(node).stream().map(loosen).toList();
-    return gives(node, () -> rebuild(node, loose)) ? loose : Exprs.children(node);
+    List<Expr> bound = Exprs.children(node);
+    UnaryOperator<Expr> onlyConstants =
+        operand -> operand instanceof Expr.Constant ? loosen.apply(operand) : operand;
+    return Stream.of(loosen, onlyConstants)
+        .map(each -> bound.stream().map(each).toList())
+        .filter(loose -> gives(node, () -> rebuild(node, loose)))
+        .findFirst()
+        .orElse(bound);
   }
 
   private static boolean gives(Expr expected, Supplier<Expr> binding) {
