@@ -1,0 +1,97 @@
+package io.anabranch.gateway;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.gateway.frontend.Listener;
+import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.gateway.session.Counters;
+import io.anabranch.gateway.session.Databases;
+import io.anabranch.gateway.session.SchemaChanges;
+import io.anabranch.gateway.session.Services;
+import io.anabranch.gateway.session.WriteLatency;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.control.HealthRequests;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one cluster to PostgreSQL clients. It keeps no state, and needs the catalog only for DDL.
+ */
+public final class Gateway implements AutoCloseable {
+  /**
+   * How a gateway is run.
+   *
+   * @param tls if given, clients must use it
+   * @param branches whether it serves the branch cluster rather than production
+   * @param scratch a folder for sorts that do not fit in memory
+   */
+  public record Settings(
+      InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {}
+
+  private final Listener listener;
+  private final Transport.Registration latencyRequests;
+
+  private Gateway(Listener listener, Transport.Registration latencyRequests) {
+    this.listener = listener;
+    this.latencyRequests = latencyRequests;
+  }
+
+  /** Starts listening. It waits for no other node. */
+  public static Gateway start(
+      Settings settings, Topology topology, Transport transport, Scheduler scheduler) {
+    try {
+      Files.createDirectories(settings.scratch());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Router router =
+        new Router(
+            transport, scheduler, settings.branches() ? topology.branch() : topology.production());
+    ClusterClient cluster = new ClusterClient(router, scheduler);
+    WriteLatency latency = new WriteLatency(scheduler);
+    Services services =
+        new Services(
+            scheduler,
+            cluster,
+            new Databases(cluster, settings.branches()),
+            new SchemaChanges(transport, scheduler, topology.catalog()),
+            new Counters(cluster, scheduler),
+            new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
+            latency,
+            settings.scratch());
+    Listener listener = new Listener(settings.listen(), settings.tls(), services);
+    listener.start();
+    return new Gateway(
+        listener,
+        transport.serve(
+            Topology.NODE_GROUP,
+            HealthRequests.SampleLatency.class,
+            Set.of(NodeKind.CATALOG),
+            (_, _) -> CompletableFuture.completedFuture(latency.lastSecond())));
+  }
+
+  public int port() {
+    return listener.port();
+  }
+
+  /** Returns why clients cannot log in yet, or null if they can. */
+  public @Nullable String problem() {
+    return listener.knowsUsers() ? null : "waiting for the shards to give the list of users";
+  }
+
+  @Override
+  public void close() {
+    latencyRequests.close();
+    listener.close();
+  }
+}

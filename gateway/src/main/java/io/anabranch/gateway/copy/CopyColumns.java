@@ -1,0 +1,49 @@
+package io.anabranch.gateway.copy;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Defaults;
+import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.syntax.Copy;
+import java.util.List;
+
+/** The column list of a COPY in either direction. */
+final class CopyColumns {
+  private CopyColumns() {}
+
+  static List<Column> of(Table table, List<String> names) {
+    List<Column> columns = Defaults.columns(table, names);
+    for (Column column : columns) {
+      if (column.generated() != null && !names.isEmpty()) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "column \"" + column.name() + "\" is a generated column",
+            "Generated columns cannot be used in COPY.",
+            null);
+      }
+    }
+    return columns.stream().filter(column -> column.generated() == null).toList();
+  }
+
+  static void requireAmong(List<String> copied, List<String> named, String option) {
+    for (String name : named) {
+      if (!copied.contains(name)) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            option + " column \"" + name + "\" not referenced by COPY");
+      }
+    }
+  }
+
+  /** Sends CopyInResponse or CopyOutResponse. */
+  static void announce(char type, Copy.Options options, int columnCount, MessageWriter output) {
+    int format = options.format() == Copy.Format.BINARY ? 1 : 0;
+    output.begin(type).int8(format).int16(columnCount);
+    for (int i = 0; i < columnCount; i++) {
+      output.int16(format);
+    }
+    output.end();
+  }
+}

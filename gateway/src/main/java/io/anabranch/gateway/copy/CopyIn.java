@@ -1,0 +1,306 @@
+package io.anabranch.gateway.copy;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Defaults;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.RowBatch;
+import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.gateway.plan.Planner;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.wire.FatalException;
+import io.anabranch.gateway.wire.LocatedException;
+import io.anabranch.gateway.wire.Message;
+import io.anabranch.gateway.wire.MessageReader;
+import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.BinaryFormat;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Texts;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Values;
+import io.anabranch.protocol.client.RejectedRowException;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.sql.syntax.Copy;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * COPY FROM STDIN. It parses one batch of rows while the shards take the one before, all in the
+ * session's transaction.
+ *
+ * <p>The input cannot be read twice, so a schema switch in mid-copy does not plan the statement
+ * again: parsing keeps the columns that it began with, and each batch is carried over to the new
+ * layout.
+ */
+public final class CopyIn {
+  private static final int SHOWN_CHARACTERS = 100;
+
+  /** How rows are inserted under one version of the schema. */
+  private record Destination(RowBatch.Target target, ShardStep step) {
+    Destination(Schema schema, Table table) {
+      this(
+          new RowBatch.Target(table),
+          ShardStep.of(schema, table, _ -> new Operation.Insert(table.id(), null, List.of())));
+    }
+  }
+
+  private record Sent(RowBatch parsed, RowBatch batch, Transaction.Running running) {}
+
+  private final Session session;
+  private final Copy.Options options;
+  private final Table table;
+  private final List<Column> columns;
+  private final int[] positions;
+  private final RowBatch.Target parsedTarget;
+  private final ZoneId zone;
+  private Destination destination;
+  private @Nullable Sent sent;
+  private long count;
+
+  public CopyIn(Session session, Copy.In statement) {
+    Schema schema = session.database().refreshSchema();
+    this.session = session;
+    this.options = statement.options();
+    this.table = Planner.table(schema, statement.table());
+    this.columns = CopyColumns.of(table, statement.columns());
+    this.positions = columns.stream().mapToInt(column -> table.position(column.id())).toArray();
+    this.destination = new Destination(schema, table);
+    this.parsedTarget = destination.target();
+    this.zone = session.settings().zone();
+    CopyColumns.requireAmong(names(), options.forceNotNull(), "FORCE_NOT_NULL");
+    CopyColumns.requireAmong(names(), options.forceNull(), "FORCE_NULL");
+  }
+
+  /** Asks the client for its data, inserts all of it, and returns the number of rows. */
+  public long run(MessageReader input, MessageWriter output) {
+    CopyColumns.announce('G', options, columns.size(), output);
+    output.flush();
+    Supplier<Optional<ByteBuffer>> chunks = () -> nextChunk(input);
+    RecordReader records =
+        options.format() == Copy.Format.BINARY
+            ? new BinaryReader(chunks)
+            : new LineReader(chunks, options, names());
+    Slots slots = new Slots(0);
+    List<Formula> defaults =
+        Formula.all(
+            table.columns().stream()
+                .map(column ->
+                    columns.contains(column)
+                        ? new Expr.Constant(column.type(), null)
+                        : Defaults.of(column, slots))
+                .toList());
+    try (Execution execution = new Execution(session, slots, List.of())) {
+      load(records, defaults, execution);
+      records.drain();
+      return count;
+    } catch (LocatedException | SqlException e) {
+      // The batch under way holds earlier lines, so a failure of its own comes first.
+      awaitSent();
+      throw e;
+    }
+  }
+
+  private void load(RecordReader records, List<Formula> defaults, Execution execution) {
+    int[] defaulted =
+        IntStream.range(0, defaults.size())
+            .filter(position -> !columns.contains(table.columns().get(position)))
+            .toArray();
+    Object[] values = new Object[defaults.size()];
+    List<Object> row = Arrays.asList(values);
+    RowBatch batch = new RowBatch(parsedTarget, execution.shardCount());
+    for (boolean header = options.header(); next(records); header = false) {
+      if (header) {
+        continue;
+      }
+      try {
+        parse(records, values);
+        for (int position : defaulted) {
+          values[position] = defaults.get(position).evaluate(execution);
+        }
+        batch.add(row, records.line);
+      } catch (SqlException e) {
+        throw located(e, records.line, "");
+      }
+      if (batch.isFull()) {
+        send(batch);
+        batch = new RowBatch(parsedTarget, execution.shardCount());
+      }
+    }
+    send(batch);
+    awaitSent();
+  }
+
+  private boolean next(RecordReader records) {
+    try {
+      return records.next();
+    } catch (SqlException e) {
+      throw located(e, records.line, "");
+    }
+  }
+
+  private void parse(RecordReader record, Object[] values) {
+    if (record.fieldCount() > positions.length) {
+      throw RecordReader.malformed("extra data after last expected column");
+    }
+    for (int field = 0; field < positions.length; field++) {
+      Column column = columns.get(field);
+      if (field == record.fieldCount()) {
+        throw RecordReader.malformed("missing data for column \"" + column.name() + "\"");
+      }
+      try {
+        values[positions[field]] =
+            record.isNull(field)
+                ? null
+                : value(column.type(), record.buffer, record.start(field), record.end(field));
+      } catch (SqlException e) {
+        String text =
+            new String(
+                record.buffer,
+                record.start(field),
+                Math.min(SHOWN_CHARACTERS, record.end(field) - record.start(field)),
+                StandardCharsets.UTF_8);
+        throw located(
+            e,
+            record.line,
+            ", column "
+                + column.name()
+                + (record instanceof BinaryReader ? "" : ": \"" + text + "\""));
+      }
+    }
+  }
+
+  private Object value(Type type, byte[] bytes, int start, int end) {
+    return Values.fit(
+        type,
+        options.format() == Copy.Format.BINARY
+            ? BinaryFormat.parse(type, Arrays.copyOfRange(bytes, start, end))
+            : TextFormat.parse(type, Texts.fromUtf8(bytes, start, end - start), zone),
+        false);
+  }
+
+  private void send(RowBatch parsed) {
+    awaitSent();
+    session.cancellation().check();
+    RowBatch batch = destination.target().table().equals(table) ? parsed : carriedOver(parsed);
+    Plan plan = destination.step().plan();
+    sent =
+        new Sent(
+            parsed,
+            batch,
+            session
+                .work()
+                .transaction()
+                .start(plan, batch.route(plan.arguments(List.of(), session.work().environment()))));
+  }
+
+  private void awaitSent() {
+    while (sent != null) {
+      Sent awaited = sent;
+      sent = null;
+      try (Result result = awaited.running().await()) {
+        count += result.count();
+      } catch (RejectedRowException e) {
+        throw located(e.error(), awaited.batch().origin(e.shard(), e.row()), "");
+      } catch (StaleSchemaException e) {
+        destination =
+            new Destination(
+                e.schema(),
+                e.schema()
+                    .findTable(table.id())
+                    .orElseThrow(() ->
+                        new SqlException(
+                            SqlState.UNDEFINED_TABLE,
+                            "relation \"" + table.name() + "\" does not exist")));
+        send(awaited.parsed());
+      }
+    }
+  }
+
+  /**
+   * Gives each copied value to the same column of the new layout, and every other column its
+   * default.
+   */
+  private RowBatch carriedOver(RowBatch parsed) {
+    Slots slots = new Slots(0);
+    List<Expr.Parameter> registers =
+        slots.registers(table.columns().stream().map(Column::type).toList());
+    List<Formula> formulas =
+        Formula.all(
+            destination.target().table().columns().stream()
+                .map(column ->
+                    table.findColumn(column.id()).filter(old -> old.generated() == null).isPresent()
+                        ? Typing.cast(
+                            registers.get(table.position(column.id())), column.type().unlimited())
+                        : Defaults.of(column, slots))
+                .toList());
+    List<Column> targets = destination.target().table().columns();
+    try (Execution execution = new Execution(session, slots, List.of())) {
+      RowBatch batch = new RowBatch(destination.target(), execution.shardCount());
+      parsed.forEach((row, line) -> {
+        try {
+          execution.load(registers, parsedTarget.codec().decode(row));
+          List<Object> values = Formula.evaluate(formulas, execution);
+          for (int i = 0; i < targets.size(); i++) {
+            if (values.get(i) != null) {
+              values.set(i, Values.fit(targets.get(i).type(), values.get(i), false));
+            }
+          }
+          batch.add(values, line);
+        } catch (SqlException e) {
+          throw located(e, line, "");
+        }
+      });
+      return batch;
+    }
+  }
+
+  private LocatedException located(SqlException error, long line, String column) {
+    return new LocatedException(error, "COPY " + table.name() + ", line " + line + column);
+  }
+
+  private List<String> names() {
+    return columns.stream().map(Column::name).toList();
+  }
+
+  private static Optional<ByteBuffer> nextChunk(MessageReader input) {
+    while (true) {
+      Message message = input.next();
+      switch (message.type()) {
+        case 'd' -> {
+          return Optional.of(message.rest());
+        }
+        case 'c' -> {
+          return Optional.empty();
+        }
+        case 'f' ->
+            throw new SqlException(
+                SqlState.QUERY_CANCELED, "COPY from stdin failed: " + message.string());
+        case 'H', 'S' -> {
+          /* Clients send these before they can know that the statement is a COPY. */
+        }
+        default ->
+            throw new FatalException(
+                Message.violation(
+                    "unexpected message type '" + message.type() + "' during COPY from stdin"));
+      }
+    }
+  }
+}

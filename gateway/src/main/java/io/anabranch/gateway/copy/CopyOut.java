@@ -1,0 +1,163 @@
+package io.anabranch.gateway.copy;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.plan.Planner;
+import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.type.BinaryFormat;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.syntax.Copy;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Term;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes rows as the data of COPY TO STDOUT. */
+public final class CopyOut {
+  private static final String ESCAPED = "\b\f\n\r\t\u000b";
+  private static final String ESCAPE_LETTERS = "bfnrtv";
+
+  private final Copy.Options options;
+  private final List<ResultColumn> columns;
+  private final ZoneId zone;
+  private final MessageWriter output;
+  private final byte[] nullMarker;
+  private final boolean[] alwaysQuoted;
+
+  public CopyOut(
+      Copy.Options options, List<ResultColumn> columns, ZoneId zone, MessageWriter output) {
+    this.options = options;
+    this.columns = columns;
+    this.zone = zone;
+    this.output = output;
+    this.nullMarker = Bytes.utf8(options.nullText()).array();
+    this.alwaysQuoted = new boolean[columns.size()];
+    CopyColumns.requireAmong(
+        columns.stream().map(ResultColumn::name).toList(), options.forceQuote(), "FORCE_QUOTE");
+    for (int i = 0; i < alwaysQuoted.length; i++) {
+      alwaysQuoted[i] =
+          options.forceQuoteAll() || options.forceQuote().contains(columns.get(i).name());
+    }
+  }
+
+  /** Returns the query that reads what a COPY of a table gives. */
+  public static Query query(Copy.TableOut copy, Schema schema) {
+    List<Query.Output> outputs =
+        CopyColumns.of(Planner.table(schema, copy.table()), copy.columns()).stream()
+            .map(column -> new Query.Output(new Term.Name(null, column.name()), column.name()))
+            .toList();
+    return new Query(
+        List.of(),
+        false,
+        outputs,
+        new Query.FromTable(copy.table(), copy.table().name()),
+        null,
+        List.of(),
+        null,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        null);
+  }
+
+  /** Sends all of the rows, and returns how many there were. */
+  public long run(RowSource rows) {
+    boolean binary = options.format() == Copy.Format.BINARY;
+    CopyColumns.announce('H', options, columns.size(), output);
+    if (binary) {
+      output.begin('d').bytes(BinaryReader.SIGNATURE.array()).int32(0).int32(0).end();
+    } else if (options.header()) {
+      writeLine(columns.stream().<Object>map(ResultColumn::name).toList(), true);
+    }
+    long count = 0;
+    for (List<Object> row = rows.next(); row != null; row = rows.next(), count++) {
+      if (binary) {
+        writeBinary(row);
+      } else {
+        writeLine(row, false);
+      }
+    }
+    if (binary) {
+      output.begin('d').int16(-1).end();
+    }
+    output.empty('c');
+    return count;
+  }
+
+  private void writeBinary(List<Object> row) {
+    output.begin('d').int16(columns.size());
+    for (int i = 0; i < columns.size(); i++) {
+      output.value(
+          row.get(i) == null ? null : BinaryFormat.format(columns.get(i).type(), row.get(i)));
+    }
+    output.end();
+  }
+
+  private void writeLine(List<Object> row, boolean header) {
+    output.begin('d');
+    for (int i = 0; i < columns.size(); i++) {
+      if (i > 0) {
+        output.int8(options.delimiter());
+      }
+      Object value = row.get(i);
+      if (value == null) {
+        output.bytes(nullMarker);
+        continue;
+      }
+      byte[] text =
+          TextFormat.format(header ? Type.TEXT : columns.get(i).type(), value, zone)
+              .getBytes(StandardCharsets.UTF_8);
+      if (options.format() == Copy.Format.TEXT) {
+        writeEscaped(text);
+      } else if ((alwaysQuoted[i] && !header) || needsQuotes(text)) {
+        writeQuoted(text);
+      } else {
+        output.bytes(text);
+      }
+    }
+    output.int8('\n').end();
+  }
+
+  private void writeEscaped(byte[] text) {
+    int plainFrom = 0;
+    for (int i = 0; i < text.length; i++) {
+      byte next = text[i];
+      int control = next >= 0 && next < ' ' ? ESCAPED.indexOf(next) : -1;
+      if (control >= 0 || next == '\\' || next == options.delimiter()) {
+        output
+            .bytes(text, plainFrom, i)
+            .int8('\\')
+            .int8(control >= 0 ? ESCAPE_LETTERS.charAt(control) : next);
+        plainFrom = i + 1;
+      }
+    }
+    output.bytes(text, plainFrom, text.length);
+  }
+
+  private boolean needsQuotes(byte[] text) {
+    for (byte next : text) {
+      if (next == options.delimiter() || next == options.quote() || next == '\n' || next == '\r') {
+        return true;
+      }
+    }
+    return Arrays.equals(text, nullMarker)
+        || (columns.size() == 1 && text.length == 2 && text[0] == '\\' && text[1] == '.');
+  }
+
+  private void writeQuoted(byte[] text) {
+    output.int8(options.quote());
+    for (byte next : text) {
+      if (next == options.quote() || next == options.escape()) {
+        output.int8(options.escape());
+      }
+      output.int8(next);
+    }
+    output.int8(options.quote());
+  }
+}

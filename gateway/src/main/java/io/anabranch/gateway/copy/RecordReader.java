@@ -1,0 +1,122 @@
+package io.anabranch.gateway.copy;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Splits the data of a COPY into records, whose fields are ranges of one reused buffer. */
+abstract sealed class RecordReader permits LineReader, BinaryReader {
+  private static final int NULL = -1;
+
+  private final Supplier<Optional<ByteBuffer>> chunks;
+  private boolean exhausted;
+  private int[] starts = new int[16];
+  private int[] ends = new int[16];
+  private int fieldCount;
+
+  byte[] buffer = new byte[128 * 1024];
+
+  /** Where the next record starts. */
+  int position;
+
+  int limit;
+  long line;
+
+  RecordReader(Supplier<Optional<ByteBuffer>> chunks) {
+    this.chunks = chunks;
+  }
+
+  /** Reads the next record, or returns false at the end of the data. */
+  abstract boolean next();
+
+  final int fieldCount() {
+    return fieldCount;
+  }
+
+  final boolean isNull(int field) {
+    return starts[field] == NULL;
+  }
+
+  final int start(int field) {
+    return starts[field];
+  }
+
+  final int end(int field) {
+    return ends[field];
+  }
+
+  /** Reads past whatever follows an end marker, up to the client's last chunk. */
+  final void drain() {
+    do {
+      position = limit;
+    } while (readMore());
+  }
+
+  final void clearFields() {
+    fieldCount = 0;
+  }
+
+  final void addNull() {
+    addField(NULL, NULL);
+  }
+
+  final void addField(int start, int end) {
+    if (fieldCount == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * fieldCount);
+      ends = Arrays.copyOf(ends, 2 * fieldCount);
+    }
+    starts[fieldCount] = start;
+    ends[fieldCount++] = end;
+  }
+
+  /**
+   * Makes this many bytes readable from the position, which it may move. False if the data ends
+   * first.
+   */
+  final boolean available(int length) {
+    while (limit - position < length) {
+      if (!readMore()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  static SqlException malformed(String problem) {
+    return new SqlException(SqlState.BAD_COPY_FILE_FORMAT, problem);
+  }
+
+  private boolean readMore() {
+    ByteBuffer chunk = exhausted ? null : chunks.get().orElse(null);
+    if (chunk == null) {
+      exhausted = true;
+      return false;
+    }
+    int kept = limit - position;
+    if (kept > Limits.MESSAGE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row of COPY data is over the limit of " + Limits.MESSAGE_BYTES + " bytes",
+          null,
+          "Look for a quote that is never closed.");
+    }
+    int length = chunk.remaining();
+    if (limit + length > buffer.length) {
+      byte[] target =
+          kept + length > buffer.length
+              ? new byte[Math.max(kept + length, 2 * buffer.length)]
+              : buffer;
+      System.arraycopy(buffer, position, target, 0, kept);
+      buffer = target;
+      position = 0;
+      limit = kept;
+    }
+    chunk.get(buffer, limit, length);
+    limit += length;
+    return true;
+  }
+}

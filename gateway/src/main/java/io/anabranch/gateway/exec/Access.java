@@ -1,0 +1,176 @@
+package io.anabranch.gateway.exec;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.Sharding;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the rows that may meet a condition are found: by which key, in which of its ranges, on which
+ * shards.
+ */
+public final class Access {
+  private final Table table;
+  private final @Nullable Index index;
+  private final List<KeySpan> spans;
+  private final @Nullable Expr filter;
+  private final Direction direction;
+  private final KeyCodec codec;
+  private final Type shardKeyType;
+  private final boolean byFullKey;
+
+  /** How a scan relates to the order that was asked for. */
+  public enum Direction {
+    FORWARD,
+    BACKWARD,
+    UNORDERED
+  }
+
+  /**
+   * Reads the union of the spans of an index, or of the primary key if there is none, and checks
+   * the whole filter on each row.
+   */
+  public Access(
+      Table table,
+      @Nullable Index index,
+      List<KeySpan> spans,
+      @Nullable Expr filter,
+      Direction direction) {
+    this.table = table;
+    this.index = index;
+    this.spans = spans;
+    this.filter = filter;
+    this.direction = direction;
+    this.codec = index == null ? KeyCodec.forKey(table.layout()) : KeyCodec.forIndex(index.parts());
+    this.shardKeyType = table.column(table.shardKey()).type();
+    this.byFullKey =
+        index == null
+            && spans.stream()
+                .allMatch(span -> span.prefix().size() == table.primaryKey().columns().size());
+  }
+
+  public boolean isOrdered() {
+    return direction != Direction.UNORDERED;
+  }
+
+  public boolean isOneShard() {
+    List<Formula> shardKeys = spans.getFirst().shardKeys();
+    return spans.size() == 1 && shardKeys != null && shardKeys.size() == 1;
+  }
+
+  public Operation.Source source(UnaryOperator<Expr> renumber) {
+    return new Operation.Source(
+        table.id(),
+        index == null ? null : index.id(),
+        direction == Direction.BACKWARD,
+        filter == null ? null : renumber.apply(filter));
+  }
+
+  /**
+   * Gives each shard its keys or ranges. At least one shard is asked, so that a stale plan is
+   * always found out.
+   */
+  public Map<Integer, Arguments> route(Execution execution, Arguments base) {
+    Map<Integer, Arguments> routed =
+        byFullKey ? routeKeys(execution, base) : routeRanges(execution, base);
+    return routed.isEmpty() ? Map.of(0, base.withKeys(List.of())) : routed;
+  }
+
+  public String describe() {
+    String how =
+        byFullKey ? "Key Lookup" : spans.getFirst().isBounded() ? "Range Scan" : "Full Scan";
+    String shards =
+        isOneShard()
+            ? "one shard"
+            : spans.stream().allMatch(span -> span.shardKeys() != null)
+                ? "some shards"
+                : "all shards";
+    return "%s%s using %s on %s (%s)"
+        .formatted(
+            how,
+            direction == Direction.BACKWARD ? " Backward" : "",
+            index == null ? table.primaryKey().name() : index.name(),
+            table.name(),
+            shards);
+  }
+
+  private Map<Integer, Arguments> routeKeys(Execution execution, Arguments base) {
+    Map<Integer, Set<Bytes>> keys = new TreeMap<>();
+    for (KeySpan span : spans) {
+      for (List<Object> key : span.prefixes(execution)) {
+        keys.computeIfAbsent(shardOf(key.get(span.shardPart()), execution), _ -> new TreeSet<>())
+            .add(codec.encode(key));
+      }
+    }
+    Map<Integer, Arguments> routed = new TreeMap<>();
+    keys.forEach((shard, sorted) -> routed.put(shard, base.withKeys(List.copyOf(sorted))));
+    return routed;
+  }
+
+  private Map<Integer, Arguments> routeRanges(Execution execution, Arguments base) {
+    Map<Integer, List<KeyRange>> ranges = new TreeMap<>();
+    for (KeySpan span : spans) {
+      Set<Integer> shards = span.shardPart() < 0 ? shardsOf(span, execution) : Set.of();
+      for (List<Object> prefix : span.prefixes(execution)) {
+        KeyRange range = span.range(codec, prefix, execution);
+        if (range != null) {
+          for (int shard :
+              span.shardPart() < 0
+                  ? shards
+                  : Set.of(shardOf(prefix.get(span.shardPart()), execution))) {
+            ranges.computeIfAbsent(shard, _ -> new ArrayList<>()).add(range);
+          }
+        }
+      }
+    }
+    Map<Integer, Arguments> routed = new TreeMap<>();
+    ranges.forEach((shard, found) -> routed.put(shard, base.withRanges(disjoint(found))));
+    return routed;
+  }
+
+  private Set<Integer> shardsOf(KeySpan span, Execution execution) {
+    return span.shardKeys() == null
+        ? IntStream.range(0, execution.shardCount()).boxed().collect(Collectors.toSet())
+        : KeySpan.values(span.shardKeys(), execution).stream()
+            .map(value -> shardOf(value, execution))
+            .collect(Collectors.toSet());
+  }
+
+  private int shardOf(Object value, Execution execution) {
+    return Sharding.shardOf(shardKeyType, value, execution.shardCount());
+  }
+
+  private static List<KeyRange> disjoint(List<KeyRange> ranges) {
+    ranges.sort(Comparator.comparing(KeyRange::from));
+    List<KeyRange> joined = new ArrayList<>();
+    for (KeyRange range : ranges) {
+      Bytes end = joined.isEmpty() ? Bytes.EMPTY : joined.getLast().to();
+      if (end == null) {
+        break;
+      }
+      if (joined.isEmpty() || range.from().compareTo(end) > 0) {
+        joined.add(range);
+      } else if (range.to() == null || range.to().compareTo(end) > 0) {
+        joined.add(new KeyRange(joined.removeLast().from(), range.to()));
+      }
+    }
+    return joined;
+  }
+}

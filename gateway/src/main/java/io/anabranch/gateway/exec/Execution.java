@@ -1,0 +1,147 @@
+package io.anabranch.gateway.exec;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.client.Result;
+import java.util.AbstractList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a planned statement: the values of its {@link Slots}, and what it must free. */
+public final class Execution implements AutoCloseable {
+  private final Session session;
+  private final Slots slots;
+  private final @Nullable Object[] values;
+  private final Environment environment;
+  private final MemoryBudget.Account memory;
+  private final Frame frame;
+  private @Nullable Map<Object, Object> remembered;
+  private @Nullable Set<Runnable> cleanups;
+
+  public Execution(Session session, Slots slots, List<Object> parameters) {
+    this.session = session;
+    this.slots = slots;
+    this.values = parameters.toArray(new Object[slots.size()]);
+    this.environment = session.work().environment();
+    this.memory = session.services().memory().open();
+    this.frame = new Frame(Formula.NO_ROW, new SlotValues(), environment);
+  }
+
+  public Session session() {
+    return session;
+  }
+
+  public Environment environment() {
+    return environment;
+  }
+
+  public int shardCount() {
+    return session.services().cluster().shardCount();
+  }
+
+  public void checkCancelled() {
+    session.cancellation().check();
+  }
+
+  public @Nullable Object get(int slot) {
+    Slots.Computation computation = slots.computation(slot);
+    return computation == null ? values[slot] : computation.compute(this);
+  }
+
+  public void load(List<Expr.Parameter> registers, List<Object> row) {
+    for (int i = 0; i < registers.size(); i++) {
+      values[registers.get(i).index()] = row.get(i);
+    }
+  }
+
+  /** Counts a row that stays in memory until the statement ends. */
+  public void hold(List<Object> row, String purpose) {
+    memory.reserve(RowSizes.of(row), purpose);
+  }
+
+  /** Returns what was computed for the key earlier in this run, or computes it. */
+  public <T> T once(Object key, Class<T> type, Supplier<T> computation) {
+    if (remembered == null) {
+      remembered = new HashMap<>();
+    }
+    Object known = remembered.get(key);
+    if (known == null) {
+      known = computation.get();
+      remembered.put(key, known);
+    }
+    return type.cast(known);
+  }
+
+  /**
+   * Returns the rows, whose resources are freed when they are closed or, after an error, when this
+   * run is.
+   */
+  public RowSource owning(RowSource rows, Runnable cleanup) {
+    if (cleanups == null) {
+      cleanups = new HashSet<>();
+    }
+    Set<Runnable> open = cleanups;
+    open.add(cleanup);
+    return rows.onClose(() -> {
+      if (open.remove(cleanup)) {
+        cleanup.run();
+      }
+    });
+  }
+
+  /** Warns of misfits, once for each table, if a shard said that there are any. */
+  public void noteMisfits(Result result, Table table) {
+    if (result.misfits()) {
+      once(
+          table.id(),
+          Boolean.class,
+          () -> {
+            session.warn(
+                new SqlException(
+                    SqlState.WARNING,
+                    "table \""
+                        + table.name()
+                        + "\" has production rows that do not fit this branch's schema (misfits)",
+                    null,
+                    "Run `anabranch branch misfits " + session.databaseName() + "` to list them."));
+            return true;
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    if (cleanups != null) {
+      cleanups.forEach(Runnable::run);
+      cleanups.clear();
+    }
+    memory.close();
+  }
+
+  Frame frame() {
+    return frame;
+  }
+
+  private final class SlotValues extends AbstractList<Object> {
+    @Override
+    public @Nullable Object get(int slot) {
+      return Execution.this.get(slot);
+    }
+
+    @Override
+    public int size() {
+      return values.length;
+    }
+  }
+}

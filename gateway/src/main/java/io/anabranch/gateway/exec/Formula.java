@@ -1,0 +1,52 @@
+package io.anabranch.gateway.exec;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An expression that the gateway evaluates, over {@link Slots} alone. */
+public final class Formula {
+  static final Layout NO_ROW = new Layout(List.of(), List.of());
+
+  private final Type type;
+  private final Evaluator evaluator;
+
+  public Formula(Expr expr) {
+    if (!Exprs.columns(expr).isEmpty()) {
+      throw SqlException.unsupported(
+          "a table column inside a subquery, an array or a system function");
+    }
+    this.type = expr.type();
+    this.evaluator = Evaluator.compile(expr, NO_ROW);
+  }
+
+  public static List<Formula> all(List<? extends Expr> exprs) {
+    return exprs.stream().map(Formula::new).toList();
+  }
+
+  public static List<Object> evaluate(List<Formula> formulas, Execution execution) {
+    Object[] values = new Object[formulas.size()];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = formulas.get(i).evaluate(execution);
+    }
+    return Arrays.asList(values);
+  }
+
+  public Type type() {
+    return type;
+  }
+
+  public @Nullable Object evaluate(Execution execution) {
+    return evaluator.evaluate(execution.frame());
+  }
+
+  public boolean holds(Execution execution) {
+    return evaluator.test(execution.frame());
+  }
+}

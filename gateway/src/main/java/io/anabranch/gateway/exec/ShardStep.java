@@ -1,0 +1,94 @@
+package io.anabranch.gateway.exec;
+
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** An operation for shards, with the slots that it reads renumbered as its parameters. */
+public final class ShardStep {
+  private final Table table;
+  private final Plan plan;
+  private final int[] slots;
+
+  private ShardStep(Table table, Plan plan, int[] slots) {
+    this.table = table;
+    this.plan = plan;
+    this.slots = slots;
+  }
+
+  /** Makes an operation, passing each of its expressions through the given renumbering. */
+  public interface Maker {
+    Operation make(UnaryOperator<Expr> renumber);
+  }
+
+  public static ShardStep of(Schema schema, Table table, Maker maker) {
+    return of(schema, table, List.of(), maker);
+  }
+
+  /**
+   * Makes a step in which the given registers stand for EXCLUDED, whose values the shard supplies.
+   */
+  public static ShardStep of(
+      Schema schema, Table table, List<Expr.Parameter> excluded, Maker maker) {
+    Set<Expr.Parameter> used = new LinkedHashSet<>();
+    maker.make(expr -> {
+      Exprs.walk(expr)
+          .forEach(part -> {
+            if (part instanceof Expr.Parameter slot && !excluded.contains(slot)) {
+              used.add(slot);
+            }
+          });
+      return expr;
+    });
+    Map<Expr, Expr> renumbered = new HashMap<>();
+    Stream.concat(used.stream(), excluded.stream())
+        .forEach(slot -> renumbered.put(slot, new Expr.Parameter(slot.type(), renumbered.size())));
+    Operation operation =
+        maker.make(expr ->
+            Exprs.rewrite(
+                expr,
+                part ->
+                    part instanceof Expr.Parameter ? renumbered.getOrDefault(part, part) : part));
+    Plan plan =
+        new Plan(schema.version(), operation, used.stream().map(Expr.Parameter::type).toList());
+    return new ShardStep(table, plan, used.stream().mapToInt(Expr.Parameter::index).toArray());
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public Arguments arguments(Execution execution) {
+    Object[] values = new Object[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      values[i] = execution.get(slots[i]);
+    }
+    return plan.arguments(Arrays.asList(values), execution.environment());
+  }
+
+  public Result run(Execution execution, Map<Integer, Arguments> arguments) {
+    Result result = execution.session().work().execute(plan, arguments);
+    execution.noteMisfits(result, table);
+    return result;
+  }
+
+  /** Returns the rows of all shards, each of which gives its own in this order. */
+  public static RowSource rows(Execution execution, Result result, RowOrder order) {
+    List<RowSource> streams =
+        result.streams().stream().<RowSource>map(stream -> stream::next).toList();
+    return execution.owning(RowSource.merge(streams, order), result::close);
+  }
+}

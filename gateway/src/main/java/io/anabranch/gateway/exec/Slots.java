@@ -1,0 +1,52 @@
+package io.anabranch.gateway.exec;
+
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.type.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a statement's expressions read besides a stored row. To the evaluator each is a
+ * parameter: first the client's own, then registers that hold the row at hand of a source on the
+ * gateway, and values that the gateway computes on demand, such as subqueries and session
+ * functions.
+ */
+public final class Slots {
+  /** Computes a slot's value each time that it is read. */
+  public interface Computation {
+    @Nullable Object compute(Execution execution);
+  }
+
+  private final List<@Nullable Computation> computations;
+
+  public Slots(int parameterCount) {
+    this.computations = new ArrayList<>(Collections.nCopies(parameterCount, null));
+  }
+
+  public Expr.Parameter register(Type type) {
+    return add(type, null);
+  }
+
+  public List<Expr.Parameter> registers(List<Type> types) {
+    return types.stream().map(this::register).toList();
+  }
+
+  public Expr.Parameter computed(Type type, Computation computation) {
+    return add(type, computation);
+  }
+
+  int size() {
+    return computations.size();
+  }
+
+  @Nullable Computation computation(int slot) {
+    return computations.get(slot);
+  }
+
+  private Expr.Parameter add(Type type, @Nullable Computation computation) {
+    computations.add(computation);
+    return new Expr.Parameter(type, computations.size() - 1);
+  }
+}

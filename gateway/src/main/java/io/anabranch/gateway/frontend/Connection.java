@@ -1,0 +1,218 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.session.Work;
+import io.anabranch.gateway.wire.FatalException;
+import io.anabranch.gateway.wire.Message;
+import io.anabranch.gateway.wire.MessageReader;
+import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.control.ScramVerifier;
+import io.anabranch.protocol.control.SqlUsers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** One client's socket, from the first packet to the last. */
+final class Connection {
+  private static final int PROTOCOL_3 = 3;
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int TLS_REQUEST = 80877103;
+  private static final int GSS_REQUEST = 80877104;
+
+  /** What a connection is once its client has proved who it is. */
+  private record Login(Session session, ScramVerifier verifier) {}
+
+  private final Listener listener;
+  private final Socket socket;
+  private final int id;
+  private final int secret;
+  private MessageReader input;
+  private MessageWriter output;
+  private volatile @Nullable Login login;
+  private volatile @Nullable SqlException dismissal;
+
+  Connection(Listener listener, Socket socket, int id, int secret) throws IOException {
+    this.listener = listener;
+    this.socket = socket;
+    this.id = id;
+    this.secret = secret;
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    this.input = new MessageReader(socket.getInputStream(), listener.services.memory());
+    this.output = new MessageWriter(socket.getOutputStream());
+  }
+
+  void serve() throws IOException {
+    CompletableFuture<Void> deadline =
+        listener.services.scheduler().after(Limits.AUTHENTICATION_TIME);
+    deadline.thenRun(() ->
+        dismiss(
+            new SqlException(SqlState.QUERY_CANCELED, "canceling authentication due to timeout")));
+    try {
+      Optional<Session> session = negotiate().map(this::logIn);
+      deadline.cancel(false);
+      if (session.isPresent()) {
+        converse(session.get());
+      }
+    } catch (FatalException e) {
+      end(e.error());
+    } catch (SqlException e) {
+      end(e);
+    } catch (CallException e) {
+      end(new SqlException(SqlState.CANNOT_CONNECT_NOW, e.getMessage()));
+    } catch (UncheckedIOException e) {
+      end(
+          e.getCause() instanceof SocketTimeoutException
+              ? new SqlException(
+                  SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                  "terminating connection due to idle-in-transaction timeout")
+              : dismissal);
+    } finally {
+      deadline.cancel(false);
+      input.close();
+    }
+  }
+
+  void cancel(int offeredSecret) {
+    Login current = login;
+    if (current != null && offeredSecret == secret) {
+      current.session().cancellation().request();
+    }
+  }
+
+  void dismissUnlessAmong(SqlUsers users) {
+    Login current = login;
+    if (current != null
+        && users
+            .find(current.session().user())
+            .filter(user -> user.verifier().equals(current.verifier()))
+            .isEmpty()) {
+      dismiss(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because its credentials were revoked"));
+    }
+  }
+
+  /**
+   * Ends the connection from another thread: the running statement is cancelled, and the next read
+   * fails.
+   */
+  void dismiss(SqlException reason) {
+    dismissal = reason;
+    cancel(secret);
+    try {
+      socket.shutdownInput();
+    } catch (IOException alreadyClosed) {
+      /* Then there is nothing left to end. */
+    }
+  }
+
+  /** Settles encryption, and returns the startup packet, unless the client only came to cancel. */
+  private Optional<Startup> negotiate() throws IOException {
+    SSLContext tls = listener.tls;
+    boolean encrypted = false;
+    for (int requests = 0; requests < 3; requests++) {
+      Message packet = input.startupPacket();
+      int code = packet.int32();
+      if (code == CANCEL_REQUEST) {
+        listener.cancel(packet.int32(), packet.int32());
+        return Optional.empty();
+      } else if (code == TLS_REQUEST && tls != null && !encrypted) {
+        encrypt(tls);
+        encrypted = true;
+      } else if (code == TLS_REQUEST || code == GSS_REQUEST) {
+        output.answer('N');
+      } else if (tls != null && !encrypted) {
+        throw new SqlException(
+            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+            "this gateway requires TLS",
+            null,
+            "Connect with sslmode=verify-full.");
+      } else {
+        return Optional.of(startup(code, packet));
+      }
+    }
+    throw Message.violation("too many requests for encryption");
+  }
+
+  private void encrypt(SSLContext tls) throws IOException {
+    if (input.hasBuffered()) {
+      throw Message.violation("received unencrypted data after SSL request");
+    }
+    output.answer('S');
+    Socket encrypted = tls.getSocketFactory().createSocket(socket, null, true);
+    input = new MessageReader(encrypted.getInputStream(), listener.services.memory());
+    output = new MessageWriter(encrypted.getOutputStream());
+  }
+
+  private Startup startup(int version, Message packet) {
+    if (version >>> 16 != PROTOCOL_3) {
+      throw SqlException.unsupported(
+          "frontend protocol " + (version >>> 16) + "." + (version & 0xffff));
+    }
+    Startup startup = Startup.read(packet);
+    if ((version & 0xffff) != 0 || !startup.unknownExtensions().isEmpty()) {
+      output.begin('v').int32(PROTOCOL_3 << 16).int32(startup.unknownExtensions().size());
+      startup.unknownExtensions().forEach(output::string);
+      output.end();
+    }
+    return startup;
+  }
+
+  private Session logIn(Startup startup) {
+    listener.requireRoom();
+    ScramVerifier verifier = listener.users.verifier(startup.user());
+    if (!Scram.authenticate(verifier, input, output)) {
+      throw new SqlException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"" + startup.user() + "\"",
+          null,
+          "Production needs the application role and branches the developer role, and each has its own password: see `anabranch url`.");
+    }
+    output.begin('R').int32(0).end();
+    Session session =
+        new Session(
+            listener.services, id, startup.user(), startup.database(), startup.settings(), output);
+    login = new Login(session, verifier);
+    output.begin('S').string("session_authorization").string(startup.user()).end();
+    output.begin('K').int32(id).int32(secret).end();
+    return session;
+  }
+
+  private void converse(Session session) throws IOException {
+    try (Conversation conversation =
+        new Conversation(session, listener.statements, input, output)) {
+      conversation.ready();
+      Duration applied = Duration.ZERO;
+      while (conversation.answer(input.next()) && dismissal == null) {
+        Duration idleLimit =
+            session.work().status() == Work.Status.IDLE
+                ? Duration.ZERO
+                : session.settings().idleInTransactionTimeout();
+        if (!idleLimit.equals(applied)) {
+          socket.setSoTimeout((int) idleLimit.toMillis());
+          applied = idleLimit;
+        }
+      }
+    }
+    end(dismissal);
+  }
+
+  private void end(@Nullable SqlException reason) {
+    if (reason != null) {
+      output.fatal(reason);
+      output.flush();
+    }
+  }
+}

@@ -1,0 +1,330 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.session.Setting;
+import io.anabranch.gateway.session.Settings;
+import io.anabranch.gateway.session.Work;
+import io.anabranch.gateway.wire.FatalException;
+import io.anabranch.gateway.wire.LocatedException;
+import io.anabranch.gateway.wire.Message;
+import io.anabranch.gateway.wire.MessageReader;
+import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.type.Type;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.client.RejectedRowException;
+import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.syntax.Parsed;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers an authenticated client's messages, one after another, on the connection's own thread.
+ */
+final class Conversation implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
+  private static final int UNKNOWN_TYPE_OID = 705;
+
+  private final Session session;
+  private final Work work;
+  private final StatementCache cache;
+  private final MessageReader input;
+  private final MessageWriter output;
+  private final NamedObjects objects = new NamedObjects();
+  private final PortalRunner runner;
+  private @Nullable Settings reported;
+  private boolean skippingToSync;
+
+  /**
+   * A portal whose description waits for the Execute that follows it, which finds the newest schema
+   * at no cost.
+   */
+  private @Nullable Portal toDescribe;
+
+  Conversation(Session session, StatementCache cache, MessageReader input, MessageWriter output) {
+    this.session = session;
+    this.work = session.work();
+    this.cache = cache;
+    this.input = input;
+    this.output = output;
+    this.runner = new PortalRunner(session, objects, input, output);
+  }
+
+  /** Answers one message. Returns false if the client says goodbye. */
+  boolean answer(Message message) {
+    char type = message.type();
+    if (type == 'X') {
+      return false;
+    }
+    if (skippingToSync && type != 'S') {
+      return true;
+    }
+    session
+        .cancellation()
+        .start(type == 'Q' || type == 'E' ? session.settings().statementTimeout() : Duration.ZERO);
+    try {
+      dispatch(message);
+    } catch (FatalException | UncheckedIOException e) {
+      throw e;
+    } catch (RuntimeException | StackOverflowError e) {
+      report(e);
+      skippingToSync = type != 'Q' && type != 'S' && type != 'F';
+    } finally {
+      session.cancellation().finish();
+    }
+    if (type == 'Q' || type == 'S' || type == 'F') {
+      ready();
+    }
+    return true;
+  }
+
+  void ready() {
+    Settings settings = session.settings();
+    if (!settings.equals(reported)) {
+      for (Setting setting : Setting.values()) {
+        if (setting.reported()
+            && (reported == null || !reported.get(setting).equals(settings.get(setting)))) {
+          output.begin('S').string(setting.label()).string(settings.get(setting)).end();
+        }
+      }
+      reported = settings;
+    }
+    output.begin('Z').int8(work.status().letter()).end();
+    output.flush();
+  }
+
+  @Override
+  public void close() {
+    objects.closePortals();
+    work.rollback();
+  }
+
+  private void dispatch(Message message) {
+    switch (message.type()) {
+      case 'Q' -> query(message);
+      case 'P' -> parse(message);
+      case 'B' -> bind(message);
+      case 'D' -> describe(message);
+      case 'E' -> execute(message);
+      case 'C' -> closeObject(message);
+      case 'S' -> {
+        skippingToSync = false;
+        endBatch();
+      }
+      case 'H' -> output.flush();
+      case 'F' -> throw SqlException.unsupported("the function call message");
+      case 'd', 'c', 'f' -> {
+        /* The rest of a COPY that has failed. */
+      }
+      default ->
+          throw new FatalException(
+              Message.violation("invalid frontend message type " + (int) message.type()));
+    }
+  }
+
+  private void query(Message message) {
+    String text = message.string();
+    message.expectEnd();
+    objects.closeStatement("");
+    objects.closePortal("");
+    List<Parsed> statements = Parser.parse(text);
+    if (statements.isEmpty()) {
+      output.empty('I');
+    }
+    for (int i = 0; i < statements.size(); i++) {
+      Parsed parsed = statements.get(i);
+      if (parsed.parameterCount() > 0) {
+        throw new SqlException(
+            SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
+      }
+      try (Portal portal =
+          new Portal(
+              new PreparedStatement(new SharedStatement(parsed, List.of()), List.of()),
+              List.of(),
+              Formats.TEXT,
+              Formats.TEXT)) {
+        runner.execute(portal, 0, PortalRunner.Description.IF_ROWS, i == statements.size() - 1);
+      }
+    }
+    endBatch();
+  }
+
+  private void parse(Message message) {
+    String name = message.string();
+    String text = message.string();
+    List<@Nullable Type> declared = new ArrayList<>();
+    for (int count = message.int16(); count > 0; count--) {
+      int oid = message.int32();
+      declared.add(
+          oid == 0 || oid == UNKNOWN_TYPE_OID
+              ? null
+              : Type.ofOid(oid)
+                  .orElseThrow(
+                      () -> SqlException.unsupported("a parameter of the type with OID " + oid)));
+    }
+    message.expectEnd();
+    if (name.isEmpty()) {
+      objects.closeStatement(name);
+    }
+    SharedStatement shared = cache.prepare(session.databaseId(), text, declared);
+    if (shared != null) {
+      runner.requireUsable(shared.statement());
+    }
+    objects.add(name, new PreparedStatement(shared, parameterTypes(shared)));
+    output.empty('1');
+  }
+
+  private List<Type> parameterTypes(@Nullable SharedStatement shared) {
+    if (shared == null) {
+      return List.of();
+    }
+    return shared.isPlanned()
+        ? shared.plan(session).parameterTypes()
+        : Collections.nCopies(shared.parameterCount(), Type.TEXT);
+  }
+
+  private void bind(Message message) {
+    String name = message.string();
+    PreparedStatement statement = objects.statement(message.string());
+    Formats parameterFormats = Formats.read(message);
+    int count = message.int16();
+    parameterFormats.requireFor(count, "parameters");
+    if (count != statement.parameterTypes.size()) {
+      throw Message.violation(
+          "bind message supplies "
+              + count
+              + " parameters, but prepared statement requires "
+              + statement.parameterTypes.size());
+    }
+    List<byte @Nullable []> parameters = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      parameters.add(message.value());
+    }
+    Formats resultFormats = Formats.read(message);
+    message.expectEnd();
+    objects.add(name, new Portal(statement, parameters, parameterFormats, resultFormats));
+    output.empty('2');
+  }
+
+  private void describe(Message message) {
+    int kind = message.int8();
+    String name = message.string();
+    message.expectEnd();
+    switch (kind) {
+      case 'S' -> describeStatement(objects.statement(name));
+      case 'P' -> {
+        if (input.nextIs('E')) {
+          toDescribe = objects.portal(name);
+        } else {
+          describePortal(objects.portal(name));
+        }
+      }
+      default -> throw Message.violation("invalid DESCRIBE message subtype " + kind);
+    }
+  }
+
+  private void describeStatement(PreparedStatement statement) {
+    refreshFor(statement.shared);
+    List<Type> types = statement.describeParameters(parameterTypes(statement.shared));
+    output.begin('t').int16(types.size());
+    types.forEach(type -> output.int32(type.oid()));
+    output.end();
+    describeResult(statement, Formats.TEXT);
+  }
+
+  private void describePortal(Portal portal) {
+    if (portal.started != null && portal.started.columns() != null) {
+      runner.describe(portal.statement.describe(portal.started.columns()), portal.resultFormats);
+    } else {
+      refreshFor(portal.statement.shared);
+      describeResult(portal.statement, portal.resultFormats);
+    }
+  }
+
+  private void refreshFor(@Nullable SharedStatement shared) {
+    if (shared != null && shared.isPlanned() && shared.plan(session).usesTables()) {
+      session.database().refreshSchema();
+    }
+  }
+
+  private void describeResult(PreparedStatement statement, Formats formats) {
+    if (statement.shared != null && runner.givesRows(statement.shared)) {
+      runner.describe(
+          statement.describe(Objects.requireNonNull(statement.shared.plan(session).columns())),
+          formats);
+    } else {
+      output.empty('n');
+    }
+  }
+
+  private void execute(Message message) {
+    Portal waiting = toDescribe;
+    toDescribe = null;
+    String name = message.string();
+    int maxRows = message.int32();
+    message.expectEnd();
+    Portal portal = objects.portal(name);
+    if (waiting != null && !waiting.equals(portal)) {
+      describePortal(waiting);
+    }
+    runner.execute(
+        portal,
+        maxRows,
+        portal.equals(waiting) ? PortalRunner.Description.ALWAYS : PortalRunner.Description.NONE,
+        input.nextIs('S'));
+  }
+
+  private void closeObject(Message message) {
+    int kind = message.int8();
+    String name = message.string();
+    message.expectEnd();
+    switch (kind) {
+      case 'S' -> objects.closeStatement(name);
+      case 'P' -> objects.closePortal(name);
+      default -> throw Message.violation("invalid CLOSE message subtype " + kind);
+    }
+    output.empty('3');
+  }
+
+  private void endBatch() {
+    if (work.status() == Work.Status.IDLE) {
+      objects.closePortals();
+      work.commit();
+    }
+  }
+
+  private void report(Throwable failure) {
+    SqlException error =
+        switch (failure) {
+          case SqlException known -> session.cancellation().explain(known);
+          case LocatedException located -> located.error();
+          case RejectedRowException rejected -> rejected.error();
+          case StaleSchemaException _ ->
+              new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "the schema changed while the statement was sending rows");
+          case CallException unreachable ->
+              new SqlException(SqlState.CANNOT_CONNECT_NOW, unreachable.getMessage());
+          case StackOverflowError _ ->
+              new SqlException(
+                  SqlState.STATEMENT_TOO_COMPLEX, "the statement is nested too deeply");
+          default -> {
+            // Nobody knows how far the statement got, and only a lost connection says so.
+            LOG.error("A statement of {} failed unexpectedly", session.user(), failure);
+            throw new FatalException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+          }
+        };
+    output.error(error, failure instanceof LocatedException located ? located.place() : null);
+    objects.closePortals();
+    work.fail();
+  }
+}

@@ -1,0 +1,166 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.session.Services;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.control.SqlUsers;
+import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts clients, and gives each a virtual thread that blocks on its socket. */
+public final class Listener implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+
+  /**
+   * Sockets past the limit that are still read, to be told why they are refused or to cancel a
+   * statement.
+   */
+  private static final int SPARE_SOCKETS = 256;
+
+  private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
+  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
+
+  final Services services;
+  final @Nullable SSLContext tls;
+  final Users users;
+  final StatementCache statements = new StatementCache();
+  private final ServerSocket server;
+  private final Map<Integer, Connection> connections =
+      Metrics.gaugeMapSize("anabranch.gateway.connections", List.of(), new ConcurrentHashMap<>());
+  private final SecureRandom random = new SecureRandom();
+
+  public Listener(InetSocketAddress address, @Nullable SSLContext tls, Services services) {
+    this.services = services;
+    this.tls = tls;
+    this.users = new Users(services.cluster());
+    try {
+      server = new ServerSocket();
+      server.setReuseAddress(true);
+      server.bind(address, Limits.CONNECTIONS);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot listen for SQL on " + address, e);
+    }
+  }
+
+  public void start() {
+    background("sql-listener", this::acceptAll);
+    background("sql-users", this::watchUsers);
+  }
+
+  public int port() {
+    return server.getLocalPort();
+  }
+
+  /** Returns whether the shards have told this gateway who may connect. */
+  public boolean knowsUsers() {
+    return users.isLoaded();
+  }
+
+  @Override
+  public void close() {
+    try {
+      server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    connections
+        .values()
+        .forEach(connection ->
+            connection.dismiss(
+                new SqlException(
+                    SqlState.ADMIN_SHUTDOWN,
+                    "terminating connection because the gateway is stopping")));
+  }
+
+  void cancel(int id, int secret) {
+    Connection connection = connections.get(id);
+    if (connection != null) {
+      connection.cancel(secret);
+    }
+  }
+
+  void requireRoom() {
+    if (connections.size() > Limits.CONNECTIONS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_CONNECTIONS,
+          "sorry, too many clients already",
+          "A gateway takes " + Limits.CONNECTIONS + ".",
+          null);
+    }
+  }
+
+  private void acceptAll() {
+    for (int count = 0; !server.isClosed(); count++) {
+      try {
+        Socket socket = server.accept();
+        int id = count & Integer.MAX_VALUE;
+        if (connections.size() < Limits.CONNECTIONS + SPARE_SOCKETS) {
+          background("sql-session", () -> serve(socket, id));
+        } else {
+          socket.close();
+        }
+      } catch (IOException e) {
+        if (!server.isClosed()) {
+          LOG.warn("Cannot accept a SQL connection: {}", e.toString());
+          services.scheduler().sleep(ACCEPT_PAUSE);
+        }
+      }
+    }
+  }
+
+  private void serve(Socket socket, int id) {
+    try (socket) {
+      Connection connection = new Connection(this, socket, id, random.nextInt());
+      connections.put(id, connection);
+      connection.serve();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.debug("Lost a SQL connection", e);
+    } finally {
+      connections.remove(id);
+    }
+  }
+
+  private void watchUsers() {
+    while (!server.isClosed()) {
+      try {
+        if (!users.isLoaded() || !connections.isEmpty()) {
+          SqlUsers current = users.refresh();
+          connections.values().forEach(connection -> connection.dismissUnlessAmong(current));
+        }
+      } catch (SqlException e) {
+        LOG.debug("Cannot read the list of users", e);
+      }
+      services.scheduler().sleep(users.isLoaded() ? USER_CHECK_GAP : ACCEPT_PAUSE);
+    }
+  }
+
+  private void background(String name, Runnable task) {
+    services
+        .scheduler()
+        .spawn(
+            name,
+            () -> {
+              task.run();
+              return Done.DONE;
+            })
+        .exceptionally(failure -> {
+          LOG.error("{} failed", name, failure);
+          return Done.DONE;
+        });
+  }
+}

@@ -1,0 +1,135 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.exec.RowOrder;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.exec.Sorter;
+import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.session.Work;
+import io.anabranch.protocol.client.RejectedRowException;
+import io.anabranch.protocol.client.StaleSchemaException;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Starts a planned statement, and starts it again where the client need never know: on a newer
+ * schema, or when a transaction of its own was lost.
+ */
+final class PlanRunner {
+  private static final int TRIES = 8;
+
+  private final Session session;
+  private final Work work;
+
+  PlanRunner(Session session) {
+    this.session = session;
+    this.work = session.work();
+  }
+
+  /**
+   * Runs the statement up to its first row.
+   *
+   * @param alone whether it is the whole of its transaction, in which case a write is committed
+   *     here
+   */
+  Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
+    long startNanos = session.services().scheduler().nanos();
+    for (int tries = 1; ; tries++) {
+      Planned plan = statement.plan(session);
+      int mark = work.mark();
+      try {
+        Portal.Started started = attempt(portal, plan, alone);
+        if (alone && plan.writes()) {
+          session.services().latency().recordSince(startNanos);
+        }
+        return started;
+      } catch (StaleSchemaException e) {
+        session.cancellation().check();
+      } catch (SqlException e) {
+        boolean lost = alone && e.state() == SqlState.SERIALIZATION_FAILURE;
+        if (tries >= TRIES || !(lost || mayBeStale(e, plan))) {
+          throw e;
+        }
+      }
+      work.undoTo(mark);
+    }
+  }
+
+  /** The gateway rejects some values by itself, before any shard can tell it of a newer schema. */
+  private boolean mayBeStale(SqlException error, Planned plan) {
+    return error.state().code().startsWith("22")
+        && plan.usesTables()
+        && session.database().refreshSchema().version() > plan.schemaVersion();
+  }
+
+  private Portal.Started attempt(Portal portal, Planned plan, boolean alone) {
+    List<ResultColumn> columns =
+        plan.columns() == null ? null : portal.statement.expected(plan.columns());
+    boolean reshaped = columns != null && !columns.equals(plan.columns());
+    if (columns != null) {
+      portal.resultFormats.requireFor(columns.size(), "result columns");
+    }
+    enter(plan, alone && !reshaped);
+    Execution execution =
+        new Execution(session, plan.slots(), portal.parameters(plan.parameterTypes(), session));
+    try {
+      Outcome outcome = plan.command().run(execution);
+      RowSource rows = outcome.rows();
+      if (reshaped) {
+        rows =
+            rows.map(
+                Reshaper.of(
+                    Objects.requireNonNull(plan.columns()),
+                    Objects.requireNonNull(columns),
+                    execution.environment()));
+      }
+      if (!plan.writes()) {
+        rows =
+            rows.map(
+                    row -> {
+                      execution.checkCancelled();
+                      return row;
+                    })
+                .prefetched();
+      } else if (alone) {
+        // Whatever can fail must fail before the commit.
+        rows =
+            reshaped
+                ? Sorter.sort(
+                    execution,
+                    rows,
+                    ResultColumn.types(Objects.requireNonNull(columns)),
+                    RowOrder.NONE,
+                    Long.MAX_VALUE)
+                : rows;
+        work.commitRows();
+      }
+      return new Portal.Started(
+          new Outcome(outcome.command(), outcome.count(), rows.onClose(execution::close)), columns);
+    } catch (RuntimeException e) {
+      execution.close();
+      throw e instanceof RejectedRowException rejected ? rejected.error() : e;
+    }
+  }
+
+  private void enter(Planned plan, boolean mayCommitItself) {
+    if (plan.usesTables()) {
+      work.requireNoDdl();
+    }
+    if (plan.effect() == Planned.Effect.READS) {
+      return;
+    }
+    work.requireWritable(plan.verb());
+    if (plan.writes()) {
+      work.noteWrite();
+    }
+    if (!mayCommitItself || plan.effect() != Planned.Effect.WRITES_AT_ONCE) {
+      work.transaction();
+    }
+  }
+}

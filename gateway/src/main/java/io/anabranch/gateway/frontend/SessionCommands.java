@@ -1,0 +1,128 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.session.Setting;
+import io.anabranch.gateway.session.Work;
+import io.anabranch.sql.syntax.SessionStatement;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the statements that concern the session itself: transaction control and settings. */
+final class SessionCommands {
+  private final Session session;
+  private final Work work;
+  private final NamedObjects objects;
+
+  SessionCommands(Session session, NamedObjects objects) {
+    this.session = session;
+    this.work = session.work();
+    this.objects = objects;
+  }
+
+  /** Returns the command tag. */
+  String run(SessionStatement statement) {
+    return switch (statement) {
+      case SessionStatement.Begin begin -> begin(begin);
+      case SessionStatement.Commit _ -> end(work.status() != Work.Status.FAILED);
+      case SessionStatement.Rollback _ -> end(false);
+      case SessionStatement.Savepoint savepoint ->
+          tagged("SAVEPOINT", () -> work.savepoint(savepoint.name()));
+      case SessionStatement.Release release ->
+          tagged("RELEASE", () -> work.release(release.name()));
+      case SessionStatement.RollbackTo target ->
+          tagged("ROLLBACK", () -> work.rollbackTo(target.name()));
+      case SessionStatement.SetTransaction set ->
+          tagged("SET", () -> setModes(set.modes(), set.session()));
+      case SessionStatement.SetSetting set ->
+          tagged("SET", () -> set(set.name(), set.value(), set.local()));
+      case SessionStatement.Reset reset ->
+          tagged(
+              "RESET",
+              () -> {
+                if (reset.name() == null) {
+                  work.resetSettings();
+                } else {
+                  set(reset.name(), null, false);
+                }
+              });
+      case SessionStatement.Discard discard -> discard(discard.what().toUpperCase(Locale.ROOT));
+      case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
+      case SessionStatement.Show _, SessionStatement.Explain _ ->
+          throw new IllegalArgumentException("a statement that gives rows is planned");
+    };
+  }
+
+  private String begin(SessionStatement.Begin begin) {
+    setModes(begin.modes(), false);
+    if (work.status() == Work.Status.IN_BLOCK) {
+      session.warn(
+          new SqlException(
+              SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
+    }
+    work.begin();
+    return begin.tag();
+  }
+
+  private String end(boolean commit) {
+    if (work.status() == Work.Status.IDLE) {
+      session.warn(
+          new SqlException(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
+    }
+    objects.closePortals();
+    return commit ? tagged("COMMIT", work::commit) : tagged("ROLLBACK", work::rollback);
+  }
+
+  private void setModes(SessionStatement.Modes modes, boolean forSession) {
+    if (modes.isolation() == SessionStatement.Isolation.REPEATABLE_READ
+        || modes.isolation() == SessionStatement.Isolation.SERIALIZABLE) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "isolation level " + modes.isolation().name().replace('_', ' ') + " is not supported",
+          null,
+          "Transactions run at READ COMMITTED. Lock rows with SELECT ... FOR UPDATE.");
+    }
+    if (modes.readOnly() != null) {
+      work.set(
+          forSession ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY,
+          modes.readOnly().toString(),
+          false);
+    }
+  }
+
+  private void set(String name, @Nullable String value, boolean local) {
+    if (!name.equals("role") && !name.equals("session_authorization")) {
+      work.set(Setting.named(name), value, local);
+    } else if (value != null && !value.equals(session.user()) && !value.equalsIgnoreCase("none")) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + value + "\"");
+    }
+  }
+
+  /**
+   * Only ALL has anything to discard: plans follow the schema, and there are no temporary objects.
+   */
+  private String discard(String what) {
+    if (what.equals("ALL")) {
+      work.requireNoBlock("DISCARD ALL");
+      objects.closeStatements();
+      work.resetSettings();
+    }
+    return "DISCARD " + what;
+  }
+
+  private String deallocate(@Nullable String name) {
+    if (name == null) {
+      return tagged("DEALLOCATE ALL", objects::closeStatements);
+    }
+    var _ = objects.statement(name);
+    return tagged("DEALLOCATE", () -> objects.closeStatement(name));
+  }
+
+  private static String tagged(String tag, Runnable action) {
+    action.run();
+    return tag;
+  }
+}

@@ -1,0 +1,60 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.control.ScramVerifier;
+import io.anabranch.protocol.control.SqlUsers;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+
+/** Who may connect, as the catalog last told this cluster's shards. */
+final class Users {
+  private final ClusterClient cluster;
+  private final Bytes decoyKey = Bytes.wrap(new SecureRandom().generateSeed(32));
+  private long knownVersion;
+  private SqlUsers known = new SqlUsers(0, List.of());
+
+  Users(ClusterClient cluster) {
+    this.cluster = cluster;
+  }
+
+  SqlUsers refresh() {
+    ShardRequests.Notice notice = cluster.notice();
+    synchronized (this) {
+      if (notice.version() > knownVersion) {
+        known = Wire.decode(SqlUsers.class, notice.content());
+        knownVersion = notice.version();
+      }
+      return known;
+    }
+  }
+
+  synchronized boolean isLoaded() {
+    return knownVersion > 0;
+  }
+
+  /**
+   * Returns a user's verifier. An unknown name gets one that no password matches, so that it cannot
+   * be told from a wrong password.
+   */
+  ScramVerifier verifier(String name) {
+    SqlUsers users = refresh();
+    if (!isLoaded()) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, "the database system is starting up");
+    }
+    return users
+        .find(name)
+        .map(SqlUsers.SqlUser::verifier)
+        .orElseGet(() ->
+            new ScramVerifier(
+                Bytes.wrap(Arrays.copyOf(ScramVerifier.hmac(decoyKey, "salt " + name).array(), 16)),
+                4096,
+                decoyKey,
+                decoyKey));
+  }
+}

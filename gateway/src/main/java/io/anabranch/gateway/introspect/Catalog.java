@@ -1,0 +1,221 @@
+package io.anabranch.gateway.introspect;
+
+import com.google.common.base.Suppliers;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
+final class Catalog {
+  /** A table or, if there is one, an index of it. */
+  record Rel(Table table, @Nullable Key key) {
+    long oid() {
+      return key == null ? Oids.of(table.id()) : key.oid();
+    }
+
+    String name() {
+      return key == null ? table.name() : key.index().name();
+    }
+  }
+
+  /** An index, or the primary key seen as one. */
+  record Key(Table table, Index index, boolean primary) {
+    long oid() {
+      return Oids.of(index.id());
+    }
+
+    /** Returns each part's column number, or 0 for an expression. */
+    List<Integer> columnNumbers() {
+      return index.parts().stream()
+          .map(part ->
+              part.value() instanceof Expr.ColumnRef column
+                  ? table.position(column.column()) + 1
+                  : 0)
+          .toList();
+    }
+
+    String part(int position) {
+      return SqlPrinter.expression(index.parts().get(position).value(), table);
+    }
+  }
+
+  /** A column of a table, or a part of an index. */
+  record Attribute(Rel relation, int number, Column column) {
+    /** Returns the default or the generating expression, as pg_attrdef holds both. */
+    @Nullable String definition() {
+      if (isSerial()) {
+        return "nextval('"
+            + SqlPrinter.identifier(relation.name() + "_" + column.name() + "_seq")
+                .replace("'", "''")
+            + "'::regclass)";
+      }
+      Expr value = column.generated() != null ? column.generated() : column.defaultValue();
+      return value == null ? null : SqlPrinter.expression(value, relation.table());
+    }
+
+    boolean isSerial() {
+      return column.identity() != null && column.identity().kind() == Column.Identity.Kind.SERIAL;
+    }
+
+    /** Returns pg_attribute's letter for an identity column, or nothing. */
+    String identity() {
+      return column.identity() == null || isSerial()
+          ? ""
+          : column.identity().kind() == Column.Identity.Kind.ALWAYS ? "a" : "d";
+    }
+  }
+
+  /** A primary key, a unique constraint or a check. */
+  record Constraint(
+      Table table,
+      long oid,
+      String name,
+      String kind,
+      List<Integer> columnNumbers,
+      String definition) {
+    boolean isCheck() {
+      return kind.equals("CHECK");
+    }
+  }
+
+  final Session session;
+  private final Supplier<List<Table>> tables;
+  private final Supplier<Map<Long, Rel>> relations =
+      Suppliers.memoize(() ->
+          byOid(
+              Stream.concat(
+                  tables().stream().map(table -> new Rel(table, null)),
+                  keys().stream().map(key -> new Rel(key.table(), key))),
+              Rel::oid));
+  private final Supplier<Map<Long, Constraint>> constraints =
+      Suppliers.memoize(() -> byOid(Stream.concat(keyConstraints(), checks()), Constraint::oid));
+
+  private Catalog(Session session) {
+    this.session = session;
+    this.tables = Suppliers.memoize(() -> session.work().visibleSchema().tables());
+  }
+
+  static Catalog of(Execution execution) {
+    return execution.once(Catalog.class, Catalog.class, () -> new Catalog(execution.session()));
+  }
+
+  List<Table> tables() {
+    return tables.get();
+  }
+
+  List<Rel> relations() {
+    return List.copyOf(relations.get().values());
+  }
+
+  Optional<Rel> relation(long oid) {
+    return Optional.ofNullable(relations.get().get(oid));
+  }
+
+  List<Constraint> constraints() {
+    return List.copyOf(constraints.get().values());
+  }
+
+  Optional<Constraint> constraint(long oid) {
+    return Optional.ofNullable(constraints.get().get(oid));
+  }
+
+  List<Key> keys() {
+    return tables().stream()
+        .flatMap(table -> {
+          List<Index.Part> parts =
+              table.keyColumns().stream()
+                  .map(column -> new Index.Part(column.reference(), false, false))
+                  .toList();
+          Key primary =
+              new Key(
+                  table,
+                  new Index(
+                      table.primaryKey().id(), table.primaryKey().name(), parts, null, true, true),
+                  true);
+          return Stream.concat(
+              Stream.of(primary),
+              table.indexes().stream().map(index -> new Key(table, index, false)));
+        })
+        .toList();
+  }
+
+  List<Attribute> attributes() {
+    return relations().stream()
+        .flatMap(relation -> {
+          List<Column> columns =
+              relation.key() == null
+                  ? relation.table().columns()
+                  : relation.key().index().parts().stream()
+                      .map(part ->
+                          new Column(
+                              new ColumnId(0),
+                              part.value() instanceof Expr.ColumnRef column
+                                  ? relation.table().column(column.column()).name()
+                                  : "expr",
+                              part.value().type(),
+                              false,
+                              null,
+                              null,
+                              null))
+                      .toList();
+          return IntStream.range(0, columns.size())
+              .mapToObj(i -> new Attribute(relation, i + 1, columns.get(i)));
+        })
+        .toList();
+  }
+
+  private Stream<Constraint> keyConstraints() {
+    return keys().stream()
+        .filter(key -> key.index().constraint())
+        .map(key -> {
+          String kind = key.primary() ? "PRIMARY KEY" : "UNIQUE";
+          return new Constraint(
+              key.table(),
+              key.oid(),
+              key.index().name(),
+              kind,
+              key.columnNumbers(),
+              IntStream.range(0, key.index().parts().size())
+                  .mapToObj(key::part)
+                  .collect(Collectors.joining(", ", kind + " (", ")")));
+        });
+  }
+
+  private Stream<Constraint> checks() {
+    return tables().stream()
+        .flatMap(table ->
+            table.checks().stream()
+                .map(check ->
+                    new Constraint(
+                        table,
+                        Oids.of(check),
+                        check.name(),
+                        "CHECK",
+                        Exprs.columns(check.condition()).stream()
+                            .map(column -> table.position(column) + 1)
+                            .sorted()
+                            .toList(),
+                        "CHECK (" + SqlPrinter.expression(check.condition(), table) + ")")));
+  }
+
+  private static <T> Map<Long, T> byOid(
+      Stream<T> objects, java.util.function.Function<T, Long> oid) {
+    return objects.collect(
+        Collectors.toMap(oid, object -> object, (first, _) -> first, TreeMap::new));
+  }
+}

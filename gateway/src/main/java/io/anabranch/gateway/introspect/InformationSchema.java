@@ -1,0 +1,196 @@
+package io.anabranch.gateway.introspect;
+
+import com.google.common.collect.ImmutableMap;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The views of information_schema. They list the user's objects only. */
+final class InformationSchema {
+  /** An object, and the database that it is in. */
+  private record In<T>(String database, T object) {}
+
+  private record KeyColumn(Catalog.Constraint constraint, int position) {}
+
+  static final ImmutableMap<String, SystemTable<?>> VIEWS =
+      ImmutableMap.of(
+          "schemata",
+              view(_ -> PgCatalog.NAMESPACES.values().asList())
+                  .text("catalog_name", In::database)
+                  .text("schema_name", In::object),
+          "tables",
+              ofTable(view(Catalog::tables), Table::name)
+                  .fixed("table_type", "BASE TABLE")
+                  .nulls(
+                      "self_referencing_column_name reference_generation user_defined_type_catalog user_defined_type_schema user_defined_type_name")
+                  .fixed("is_insertable_into", "YES")
+                  .fixed("is_typed", "NO")
+                  .nulls("commit_action"),
+          "columns", columns(),
+          "table_constraints",
+              ofTable(
+                      ofConstraint(view(Catalog::constraints), Catalog.Constraint::name),
+                      constraint -> constraint.table().name())
+                  .text("constraint_type", row -> row.object().kind())
+                  .fixed("is_deferrable initially_deferred", "NO")
+                  .fixed("enforced", "YES"),
+          "key_column_usage", keyColumns(),
+          "views",
+              SystemTable.empty().nulls("table_catalog table_schema table_name view_definition"));
+
+  private InformationSchema() {}
+
+  private static SystemTable<?> columns() {
+    SystemTable<In<Catalog.Attribute>> view =
+        ofTable(
+            view(catalog ->
+                catalog.attributes().stream()
+                    .filter(attribute -> attribute.relation().key() == null)
+                    .toList()),
+            attribute -> attribute.relation().name());
+    Function<In<Catalog.Attribute>, Column> column = row -> row.object().column();
+    Function<In<Catalog.Attribute>, Type> type = column.andThen(Column::type);
+    return view.text("column_name", row -> column.apply(row).name())
+        .number("ordinal_position", row -> row.object().number())
+        .text(
+            "column_default",
+            row -> column.apply(row).generated() == null ? row.object().definition() : null)
+        .text("is_nullable", row -> yesOrNo(!column.apply(row).notNull()))
+        .text("data_type", row -> type.apply(row).kind().sqlName())
+        .number(
+            "character_maximum_length",
+            row -> type.apply(row).isText() ? given(type.apply(row).length()) : null)
+        .number(
+            "character_octet_length",
+            row ->
+                !type.apply(row).isText()
+                    ? null
+                    : type.apply(row).length() < 0
+                        ? Integer.valueOf(1 << 30)
+                        : Integer.valueOf(4 * type.apply(row).length()))
+        .number("numeric_precision", row -> precision(type.apply(row)))
+        .number("numeric_precision_radix", row -> radix(type.apply(row)))
+        .number("numeric_scale", row -> scale(type.apply(row)))
+        .number("datetime_precision", row -> timePrecision(type.apply(row)))
+        .nulls("interval_type collation_name domain_name")
+        .text("udt_catalog", In::database)
+        .fixed("udt_schema", "pg_catalog")
+        .text("udt_name", row -> type.apply(row).kind().catalogName())
+        .text("is_identity", row -> yesOrNo(!row.object().identity().isEmpty()))
+        .text(
+            "identity_generation",
+            row ->
+                switch (row.object().identity()) {
+                  case "a" -> "ALWAYS";
+                  case "d" -> "BY DEFAULT";
+                  default -> null;
+                })
+        .text(
+            "identity_start",
+            row ->
+                identity(row.object())
+                    .map(identity -> String.valueOf(identity.start()))
+                    .orElse(null))
+        .text(
+            "identity_increment",
+            row ->
+                identity(row.object())
+                    .map(identity -> String.valueOf(identity.increment()))
+                    .orElse(null))
+        .text("is_generated", row -> column.apply(row).generated() == null ? "NEVER" : "ALWAYS")
+        .text(
+            "generation_expression",
+            row -> column.apply(row).generated() == null ? null : row.object().definition())
+        .fixed("is_updatable", "YES");
+  }
+
+  private static SystemTable<?> keyColumns() {
+    SystemTable<In<KeyColumn>> view =
+        view(catalog ->
+            catalog.constraints().stream()
+                .filter(constraint -> !constraint.isCheck())
+                .flatMap(constraint ->
+                    IntStream.range(0, constraint.columnNumbers().size())
+                        .mapToObj(position -> new KeyColumn(constraint, position)))
+                .toList());
+    return ofTable(
+            ofConstraint(view, key -> key.constraint().name()),
+            key -> key.constraint().table().name())
+        .text(
+            "column_name",
+            row ->
+                row.object()
+                    .constraint()
+                    .table()
+                    .columns()
+                    .get(row.object().constraint().columnNumbers().get(row.object().position()) - 1)
+                    .name())
+        .number("ordinal_position", row -> row.object().position() + 1);
+  }
+
+  private static <T> SystemTable<In<T>> view(Function<Catalog, List<T>> objects) {
+    return new SystemTable<>(catalog ->
+        objects.apply(catalog).stream()
+            .map(object -> new In<>(catalog.session.databaseName(), object))
+            .toList());
+  }
+
+  private static <T> SystemTable<In<T>> ofTable(SystemTable<In<T>> view, Function<T, String> name) {
+    return view.text("table_catalog", In::database)
+        .fixed("table_schema", "public")
+        .text("table_name", row -> name.apply(row.object()));
+  }
+
+  private static <T> SystemTable<In<T>> ofConstraint(
+      SystemTable<In<T>> view, Function<T, String> name) {
+    return view.text("constraint_catalog", In::database)
+        .fixed("constraint_schema", "public")
+        .text("constraint_name", row -> name.apply(row.object()));
+  }
+
+  private static Optional<Column.Identity> identity(Catalog.Attribute attribute) {
+    return Optional.ofNullable(attribute.isSerial() ? null : attribute.column().identity());
+  }
+
+  private static @Nullable Integer precision(Type type) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER, BIGINT -> Integer.valueOf(Byte.SIZE * type.size());
+      case REAL -> Integer.valueOf(Float.PRECISION);
+      case DOUBLE -> Integer.valueOf(Double.PRECISION);
+      case NUMERIC -> given(type.length());
+      default -> null;
+    };
+  }
+
+  private static @Nullable Integer radix(Type type) {
+    return type.kind() == Type.Kind.NUMERIC
+        ? Integer.valueOf(10)
+        : precision(type) == null ? null : Integer.valueOf(2);
+  }
+
+  private static @Nullable Integer scale(Type type) {
+    return type.isInteger()
+        ? Integer.valueOf(0)
+        : type.kind() == Type.Kind.NUMERIC ? given(type.scale()) : null;
+  }
+
+  private static @Nullable Integer timePrecision(Type type) {
+    return type.kind() == Type.Kind.DATE
+        ? Integer.valueOf(0)
+        : type.isTimestamp() ? Objects.requireNonNullElse(given(type.length()), 6) : null;
+  }
+
+  private static @Nullable Integer given(int modifier) {
+    return modifier < 0 ? null : modifier;
+  }
+
+  private static String yesOrNo(boolean value) {
+    return value ? "YES" : "NO";
+  }
+}

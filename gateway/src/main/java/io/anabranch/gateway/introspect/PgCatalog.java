@@ -1,0 +1,303 @@
+package io.anabranch.gateway.introspect;
+
+import com.google.common.collect.ImmutableMap;
+import io.anabranch.gateway.session.Setting;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.print.SqlPrinter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The tables of pg_catalog, with the columns that psql, drivers and migration tools read. */
+final class PgCatalog {
+  static final ImmutableMap<Long, String> NAMESPACES =
+      ImmutableMap.of(
+          Oids.PG_CATALOG,
+          "pg_catalog",
+          Oids.PUBLIC,
+          "public",
+          Oids.INFORMATION_SCHEMA,
+          "information_schema");
+  static final List<Type> TYPES =
+      Stream.of(Type.Kind.values())
+          .filter(kind -> kind != Type.Kind.UNKNOWN)
+          .map(Type::of)
+          .toList();
+
+  /** A row of pg_type. Drivers ask for the length of type "name", which no column can have. */
+  private record TypeRow(long oid, String name, int size, String category) {}
+
+  static final ImmutableMap<String, SystemTable<?>> TABLES =
+      ImmutableMap.<String, SystemTable<?>>builder()
+          .put("pg_class", classes())
+          .put("pg_attribute", attributes())
+          .put("pg_attrdef", defaults())
+          .put("pg_index", indexes())
+          .put("pg_constraint", constraints())
+          .put("pg_type", types())
+          .put(
+              "pg_namespace",
+              new SystemTable<>(_ -> NAMESPACES.entrySet().asList())
+                  .number("oid", Map.Entry::getKey)
+                  .text("nspname", Map.Entry::getValue)
+                  .fixed("nspowner", Oids.OWNER)
+                  .nulls("nspacl"))
+          .put(
+              "pg_am",
+              new SystemTable<>(_ -> List.of(Oids.HEAP, Oids.BTREE))
+                  .number("oid", oid -> oid)
+                  .text("amname", oid -> oid == Oids.HEAP ? "heap" : "btree"))
+          .put("pg_database", databases())
+          .put("pg_roles", roles())
+          .put(
+              "pg_settings",
+              new SystemTable<>(catalog ->
+                  Stream.of(Setting.values())
+                      .map(setting ->
+                          Map.entry(setting.label(), catalog.session.settings().get(setting)))
+                      .toList())
+                  .text("name", Map.Entry::getKey)
+                  .text("setting", Map.Entry::getValue))
+          .put(
+              "pg_tables",
+              new SystemTable<>(catalog ->
+                  catalog.tables().stream()
+                      .map(table -> Map.entry(table.name(), catalog.session.user()))
+                      .toList())
+                  .fixed("schemaname", "public")
+                  .text("tablename", Map.Entry::getKey)
+                  .text("tableowner", Map.Entry::getValue)
+                  .nulls("tablespace")
+                  .fixed("hasindexes", true)
+                  .fixed("hasrules hastriggers rowsecurity", false))
+          .put(
+              "pg_indexes",
+              new SystemTable<>(Catalog::keys)
+                  .fixed("schemaname", "public")
+                  .text("tablename", key -> key.table().name())
+                  .text("indexname", key -> key.index().name())
+                  .nulls("tablespace")
+                  .text("indexdef", key -> SqlPrinter.createIndex(key.table(), key.index())))
+          .putAll(absentFeatures())
+          .buildOrThrow();
+
+  private PgCatalog() {}
+
+  private static SystemTable<?> classes() {
+    return new SystemTable<>(Catalog::relations)
+        .number("oid", Catalog.Rel::oid)
+        .text("relname", Catalog.Rel::name)
+        .fixed("relnamespace", Oids.PUBLIC)
+        .fixed("relowner", Oids.OWNER)
+        .number("relam", relation -> relation.key() == null ? Oids.HEAP : Oids.BTREE)
+        .text("relkind", relation -> relation.key() == null ? "r" : "i")
+        .flag("relhasindex", relation -> relation.key() == null)
+        .number(
+            "relnatts",
+            relation ->
+                relation.key() == null
+                    ? relation.table().columns().size()
+                    : relation.key().index().parts().size())
+        .number(
+            "relchecks", relation -> relation.key() == null ? relation.table().checks().size() : 0)
+        .fixed("reltype reloftype reltablespace reltoastrelid relpages", 0)
+        .fixed("reltuples", -1)
+        .fixed("relpersistence", "p")
+        .fixed("relreplident", "d")
+        .fixed(
+            "relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
+            false)
+        .nulls("relacl reloptions relpartbound");
+  }
+
+  private static SystemTable<?> attributes() {
+    return new SystemTable<>(Catalog::attributes)
+        .number("attrelid", attribute -> attribute.relation().oid())
+        .text("attname", attribute -> attribute.column().name())
+        .number("atttypid", attribute -> attribute.column().type().oid())
+        .number("attlen", attribute -> attribute.column().type().size())
+        .number("attnum", Catalog.Attribute::number)
+        .number("atttypmod", attribute -> attribute.column().type().typmod())
+        .flag("attnotnull", attribute -> attribute.column().notNull())
+        .flag("atthasdef", attribute -> attribute.definition() != null)
+        .text("attidentity", Catalog.Attribute::identity)
+        .text("attgenerated", attribute -> attribute.column().generated() == null ? "" : "s")
+        .fixed("attisdropped", false)
+        .fixed("attislocal", true)
+        .fixed("attndims attcollation attinhcount", 0)
+        .fixed("attstattarget", -1)
+        .fixed("attstorage", "p")
+        .fixed("attcompression", "")
+        .nulls("attacl attoptions attfdwoptions");
+  }
+
+  private static SystemTable<?> defaults() {
+    return new SystemTable<>(catalog ->
+        catalog.attributes().stream().filter(attribute -> attribute.definition() != null).toList())
+        .number("oid", attribute -> Oids.of(attribute.column().id()))
+        .number("adrelid", attribute -> attribute.relation().oid())
+        .number("adnum", Catalog.Attribute::number)
+        .text("adbin", Catalog.Attribute::definition);
+  }
+
+  private static SystemTable<?> indexes() {
+    return new SystemTable<>(Catalog::keys)
+        .number("indexrelid", Catalog.Key::oid)
+        .number("indrelid", key -> Oids.of(key.table().id()))
+        .number("indnatts", key -> key.index().parts().size())
+        .number("indnkeyatts", key -> key.index().parts().size())
+        .flag("indisunique", key -> key.index().unique())
+        .flag("indisprimary", Catalog.Key::primary)
+        .text("indkey", key -> vector(key.columnNumbers().stream()))
+        .text(
+            "indoption",
+            key ->
+                vector(
+                    key.index().parts().stream()
+                        .map(part -> (part.descending() ? 1 : 0) + (part.nullsFirst() ? 2 : 0))))
+        .text(
+            "indpred",
+            key ->
+                key.index().predicate() == null
+                    ? null
+                    : SqlPrinter.expression(key.index().predicate(), key.table()))
+        .fixed("indisvalid indisready indislive indimmediate", true)
+        .fixed("indisclustered indisreplident indisexclusion indnullsnotdistinct", false);
+  }
+
+  private static SystemTable<?> constraints() {
+    return new SystemTable<>(Catalog::constraints)
+        .number("oid", Catalog.Constraint::oid)
+        .text("conname", Catalog.Constraint::name)
+        .fixed("connamespace", Oids.PUBLIC)
+        .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
+        .number("conrelid", constraint -> Oids.of(constraint.table().id()))
+        .number("conindid", constraint -> constraint.isCheck() ? 0 : constraint.oid())
+        .text("conkey", constraint -> ArrayText.format(constraint.columnNumbers()))
+        .fixed("condeferrable condeferred", false)
+        .fixed("convalidated conislocal", true)
+        .fixed("contypid conparentid confrelid", 0)
+        .fixed("confupdtype confdeltype confmatchtype", " ")
+        .nulls("confkey");
+  }
+
+  private static SystemTable<?> types() {
+    List<TypeRow> rows =
+        Stream.concat(
+                TYPES.stream()
+                    .map(type ->
+                        new TypeRow(
+                            type.oid(), type.kind().catalogName(), type.size(), category(type))),
+                Stream.of(new TypeRow(19, "name", 64, "S")))
+            .toList();
+    return new SystemTable<>(_ -> rows)
+        .number("oid", TypeRow::oid)
+        .text("typname", TypeRow::name)
+        .fixed("typnamespace", Oids.PG_CATALOG)
+        .fixed("typowner", Oids.OWNER)
+        .number("typlen", TypeRow::size)
+        .text("typcategory", TypeRow::category)
+        .text("typinput", type -> type.name() + "in")
+        .fixed("typtype", "b")
+        .fixed("typdelim", ",")
+        .fixed("typnotnull", false)
+        .fixed("typrelid typelem typarray typbasetype typcollation typndims", 0)
+        .fixed("typtypmod", -1)
+        .nulls("typdefault");
+  }
+
+  private static String category(Type type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> "B";
+      case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> "N";
+      case TEXT, VARCHAR, CHAR -> "S";
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INTERVAL -> "T";
+      case BYTEA, UUID, JSONB, UNKNOWN -> "U";
+    };
+  }
+
+  private static SystemTable<?> databases() {
+    return new SystemTable<>(catalog -> catalog.session.services().databases().names())
+        .number("oid", name -> name.hashCode() >>> 1)
+        .text("datname", name -> name)
+        .fixed("datdba", Oids.OWNER)
+        .fixed("encoding", 6)
+        .fixed("datcollate datctype", "C")
+        .fixed("datlocprovider", "c")
+        .fixed("datallowconn", true)
+        .fixed("datistemplate", false)
+        .fixed("datconnlimit", -1)
+        .nulls("daticulocale datlocale daticurules datacl");
+  }
+
+  /** Objects have no owner, so each user is shown as the owner of all. */
+  private static SystemTable<?> roles() {
+    return new SystemTable<>(catalog -> List.of(catalog.session.user()))
+        .fixed("oid", Oids.OWNER)
+        .text("rolname", name -> name)
+        .fixed("rolcanlogin rolinherit", true)
+        .fixed("rolsuper rolcreaterole rolcreatedb rolreplication rolbypassrls", false)
+        .fixed("rolconnlimit", -1)
+        .nulls("rolvaliduntil");
+  }
+
+  private static Map<String, SystemTable<?>> absentFeatures() {
+    return ImmutableMap.<String, SystemTable<?>>builder()
+        .put("pg_auth_members", SystemTable.empty().fixed("roleid member", 0))
+        .put("pg_collation", SystemTable.empty().fixed("oid collnamespace", 0).nulls("collname"))
+        .put(
+            "pg_depend",
+            SystemTable.empty()
+                .fixed("classid objid objsubid refclassid refobjid refobjsubid", 0)
+                .nulls("deptype"))
+        .put(
+            "pg_description",
+            SystemTable.empty().fixed("objoid classoid objsubid", 0).nulls("description"))
+        .put(
+            "pg_enum",
+            SystemTable.empty().fixed("oid enumtypid enumsortorder", 0).nulls("enumlabel"))
+        .put(
+            "pg_extension",
+            SystemTable.empty().fixed("oid extnamespace", 0).nulls("extname extversion"))
+        .put(
+            "pg_inherits",
+            SystemTable.empty()
+                .fixed("inhrelid inhparent inhseqno", 0)
+                .fixed("inhdetachpending", false))
+        .put(
+            "pg_policy",
+            SystemTable.empty()
+                .fixed("oid polrelid", 0)
+                .fixed("polpermissive", false)
+                .nulls("polname polroles polqual polwithcheck polcmd"))
+        .put(
+            "pg_proc",
+            SystemTable.empty()
+                .fixed("oid pronamespace prorettype proowner", 0)
+                .nulls("proname prokind proargtypes proargnames proargmodes proallargtypes"))
+        .put(
+            "pg_publication",
+            SystemTable.empty().fixed("oid", 0).fixed("puballtables", false).nulls("pubname"))
+        .put("pg_publication_namespace", SystemTable.empty().fixed("pnpubid pnnspid", 0))
+        .put(
+            "pg_publication_rel",
+            SystemTable.empty().fixed("prpubid prrelid", 0).nulls("prqual prattrs"))
+        .put("pg_range", SystemTable.empty().fixed("rngtypid rngsubtype", 0))
+        .put(
+            "pg_statistic_ext",
+            SystemTable.empty()
+                .fixed("oid stxrelid stxnamespace stxstattarget", 0)
+                .nulls("stxname stxkind"))
+        .put("pg_trigger", SystemTable.empty().fixed("oid tgrelid", 0).nulls("tgname"))
+        .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
+        .buildOrThrow();
+  }
+
+  private static String vector(Stream<Integer> numbers) {
+    return numbers.map(String::valueOf).collect(Collectors.joining(" "));
+  }
+}

@@ -1,0 +1,50 @@
+package io.anabranch.gateway.introspect;
+
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function that needs the session or the schema, so that only a gateway can evaluate it.
+ *
+ * @param required how many of the parameters must be given. If one of these is NULL, so is the
+ *     result.
+ */
+public record SystemFunction(Type result, List<Type> parameters, int required, Body body) {
+  /** Computes the result. */
+  interface Body {
+    @Nullable Object apply(Call call);
+  }
+
+  /** One call's arguments. */
+  record Call(Execution execution, List<Object> arguments) {
+    Session session() {
+      return execution.session();
+    }
+
+    Catalog catalog() {
+      return Catalog.of(execution);
+    }
+
+    String text(int index) {
+      return (String) arguments.get(index);
+    }
+
+    long number(int index) {
+      return (Long) arguments.get(index);
+    }
+
+    Optional<Object> optional(int index) {
+      return Optional.ofNullable(index < arguments.size() ? arguments.get(index) : null);
+    }
+  }
+
+  public @Nullable Object apply(Execution execution, List<Object> arguments) {
+    return arguments.subList(0, required).contains(null)
+        ? null
+        : body.apply(new Call(execution, arguments));
+  }
+}

@@ -1,0 +1,314 @@
+package io.anabranch.gateway.introspect;
+
+import static io.anabranch.model.type.Type.BIGINT;
+import static io.anabranch.model.type.Type.BOOLEAN;
+import static io.anabranch.model.type.Type.DOUBLE;
+import static io.anabranch.model.type.Type.INTEGER;
+import static io.anabranch.model.type.Type.TEXT;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.session.Setting;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.sql.print.SqlPrinter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of the session and of the system catalogs. */
+public final class SystemFunctions {
+  private static final Map<String, SystemFunction> FUNCTIONS = new HashMap<>();
+
+  /** The number of pg_class itself, which clients name when they look for comments. */
+  private static final long PG_CLASS_OID = 1259;
+
+  private static final int ADVISORY_SHARD = 0;
+
+  static {
+    defineSessionFunctions();
+    defineCatalogFunctions();
+    defineArrayFunctions();
+  }
+
+  private SystemFunctions() {}
+
+  public static Optional<SystemFunction> find(String name) {
+    return Optional.ofNullable(FUNCTIONS.get(name));
+  }
+
+  private static void defineSessionFunctions() {
+    define(
+        "version",
+        TEXT,
+        List.of(),
+        0,
+        call -> "PostgreSQL " + call.session().settings().get(Setting.SERVER_VERSION) + ", 64-bit");
+    define(
+        "current_user session_user current_role user",
+        TEXT,
+        List.of(),
+        0,
+        call -> call.session().user());
+    define(
+        "current_database current_catalog",
+        TEXT,
+        List.of(),
+        0,
+        call -> call.session().databaseName());
+    define("current_schema", TEXT, List.of(), 0, _ -> "public");
+    define(
+        "current_schemas",
+        TEXT,
+        List.of(BOOLEAN),
+        1,
+        call -> call.arguments().contains(true) ? "{pg_catalog,public}" : "{public}");
+    define("pg_backend_pid", INTEGER, List.of(), 0, call -> (long) call.session().id());
+    define("pg_is_in_recovery", BOOLEAN, List.of(), 0, _ -> false);
+    define(
+        "current_setting",
+        TEXT,
+        List.of(TEXT, BOOLEAN),
+        1,
+        call ->
+            call.arguments().contains(true) && Setting.find(call.text(0)).isEmpty()
+                ? null
+                : call.session().settings().get(Setting.named(call.text(0))));
+    define(
+        "set_config",
+        TEXT,
+        List.of(TEXT, TEXT, BOOLEAN),
+        3,
+        call -> {
+          call.session()
+              .work()
+              .set(Setting.named(call.text(0)), call.text(1), call.arguments().contains(true));
+          return call.session().settings().get(Setting.named(call.text(0)));
+        });
+    define(
+        "pg_sleep",
+        TEXT,
+        List.of(DOUBLE),
+        1,
+        call -> {
+          call.session()
+              .cancellation()
+              .sleep(
+                  Duration.ofMillis(
+                      Math.clamp(
+                          Math.round(1000 * (Double) call.arguments().getFirst()),
+                          0,
+                          Integer.MAX_VALUE)));
+          return "";
+        });
+    define(
+        "pg_try_advisory_xact_lock",
+        BOOLEAN,
+        List.of(BIGINT, BIGINT),
+        1,
+        call -> lock(call, false));
+    define(
+        "pg_advisory_xact_lock",
+        TEXT,
+        List.of(BIGINT, BIGINT),
+        1,
+        call -> lock(call, true) ? "" : null);
+  }
+
+  private static void defineCatalogFunctions() {
+    define("pg_get_userbyid", TEXT, List.of(BIGINT), 1, call -> call.session().user());
+    define("pg_encoding_to_char", TEXT, List.of(BIGINT), 1, _ -> "UTF8");
+    define(
+        "pg_table_is_visible pg_type_is_visible pg_function_is_visible",
+        BOOLEAN,
+        List.of(BIGINT),
+        1,
+        _ -> true);
+    define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);
+    define("obj_description shobj_description", TEXT, List.of(BIGINT, TEXT), 1, _ -> null);
+    define(
+        "col_description pg_get_statisticsobjdef_columns",
+        TEXT,
+        List.of(BIGINT, BIGINT),
+        1,
+        _ -> null);
+    // The catalogs hold expressions as SQL already.
+    define("pg_get_expr", TEXT, List.of(TEXT, BIGINT, BOOLEAN), 2, call -> call.text(0));
+    define(
+        "pg_get_constraintdef",
+        TEXT,
+        List.of(BIGINT, BOOLEAN),
+        1,
+        call ->
+            call.catalog()
+                .constraint(call.number(0))
+                .map(Catalog.Constraint::definition)
+                .orElse(null));
+    define(
+        "pg_get_indexdef",
+        TEXT,
+        List.of(BIGINT, BIGINT, BOOLEAN),
+        1,
+        call ->
+            call.catalog()
+                .relation(call.number(0))
+                .map(Catalog.Rel::key)
+                .map(key -> indexDefinition(key, (Long) call.optional(1).orElse(0L)))
+                .orElse(null));
+    define(
+        "format_type regtypeout",
+        TEXT,
+        List.of(BIGINT, BIGINT),
+        1,
+        call ->
+            Type.ofOid((int) call.number(0))
+                .map(type ->
+                    withTypmod(type, ((Long) call.optional(1).orElse(-1L)).intValue()).sqlName())
+                .orElse("???"));
+    define(
+        "regtypein",
+        BIGINT,
+        List.of(TEXT),
+        1,
+        call ->
+            PgCatalog.TYPES.stream()
+                    .filter(type -> type.sqlName().equals(call.text(0)))
+                    .findFirst()
+                    .orElseGet(() -> Type.named(call.text(0), List.of()))
+                    .oid()
+                + 0L);
+    define(
+        "regnamespaceout",
+        TEXT,
+        List.of(BIGINT),
+        1,
+        call -> PgCatalog.NAMESPACES.get(call.number(0)));
+    define(
+        "regnamespacein",
+        BIGINT,
+        List.of(TEXT),
+        1,
+        call ->
+            PgCatalog.NAMESPACES.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(call.text(0)))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElseThrow(() ->
+                    new SqlException(
+                        SqlState.INVALID_SCHEMA_NAME,
+                        "schema \"" + call.text(0) + "\" does not exist")));
+    define(
+        "regclassout",
+        TEXT,
+        List.of(BIGINT),
+        1,
+        call ->
+            call.catalog()
+                .relation(call.number(0))
+                .map(relation -> SqlPrinter.identifier(relation.name()))
+                .orElse(String.valueOf(call.number(0))));
+    define("regclassin", BIGINT, List.of(TEXT), 1, SystemFunctions::relationOid);
+    define(
+        "to_regclass",
+        TEXT,
+        List.of(TEXT),
+        1,
+        call ->
+            relation(call).map(relation -> SqlPrinter.identifier(relation.name())).orElse(null));
+    define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
+  }
+
+  private static void defineArrayFunctions() {
+    define(
+        "array_to_string",
+        TEXT,
+        List.of(TEXT, TEXT),
+        2,
+        call ->
+            ArrayText.parse(call.text(0)).elements().stream()
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(call.text(1))));
+    define(
+        "array_upper",
+        INTEGER,
+        List.of(TEXT, BIGINT),
+        2,
+        call -> {
+          ArrayText array = ArrayText.parse(call.text(0));
+          return array.elements().isEmpty()
+              ? null
+              : array.firstIndex() + array.elements().size() - 1L;
+        });
+  }
+
+  private static boolean lock(SystemFunction.Call call, boolean wait) {
+    Session session = call.session();
+    Plan plan =
+        new Plan(session.database().schema().version(), new Operation.Advisory(wait), List.of());
+    Arguments key =
+        plan.arguments(List.of(), call.execution().environment())
+            .withKeys(List.of(Bytes.utf8(call.arguments().toString())));
+    try (Result result = session.work().transaction().execute(plan, Map.of(ADVISORY_SHARD, key))) {
+      return result.count() == 1;
+    }
+  }
+
+  private static @Nullable String indexDefinition(Catalog.Key key, long part) {
+    return part == 0
+        ? SqlPrinter.createIndex(key.table(), key.index())
+        : part > 0 && part <= key.index().parts().size() ? key.part((int) part - 1) : null;
+  }
+
+  private static Type withTypmod(Type type, int typmod) {
+    int stored = type.isTimestamp() ? typmod : typmod - 4;
+    return stored < 0
+        ? type
+        : type.kind() == Type.Kind.NUMERIC
+            ? new Type(type.kind(), stored >> 16, stored & 0xffff)
+            : new Type(type.kind(), stored, -1);
+  }
+
+  private static long relationOid(SystemFunction.Call call) {
+    String name = call.text(0);
+    if (name.matches("\\d{1,10}")) {
+      return Long.parseLong(name);
+    }
+    if (name.equals("pg_class") || name.equals("pg_catalog.pg_class")) {
+      return PG_CLASS_OID;
+    }
+    return relation(call)
+        .orElseThrow(() ->
+            new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"))
+        .oid();
+  }
+
+  private static Optional<Catalog.Rel> relation(SystemFunction.Call call) {
+    String written = call.text(0).replaceFirst("(?i)^(public|\"public\")\\.", "");
+    String name =
+        written.matches("\".+\"")
+            ? written.substring(1, written.length() - 1).replace("\"\"", "\"")
+            : written.toLowerCase(Locale.ROOT);
+    return call.catalog().relations().stream()
+        .filter(relation -> relation.name().equals(name))
+        .findFirst();
+  }
+
+  /** Defines a function under each of the names, which have spaces between. */
+  private static void define(
+      String names, Type result, List<Type> parameters, int required, SystemFunction.Body body) {
+    for (String name : names.split(" ")) {
+      FUNCTIONS.put(name, new SystemFunction(result, parameters, required, body));
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.anabranch.gateway.introspect;
+
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Relation;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.model.type.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A system catalog or view, whose rows are made from objects of the present schema, a function for
+ * each column.
+ */
+public final class SystemTable<T> implements Relation.Resident {
+  private final Function<Catalog, List<T>> objects;
+  private final List<ResultColumn> columns = new ArrayList<>();
+  private final List<Function<T, @Nullable Object>> values = new ArrayList<>();
+
+  SystemTable(Function<Catalog, List<T>> objects) {
+    this.objects = objects;
+  }
+
+  /** Returns a catalog of things that Anabranch does not have. */
+  static SystemTable<Void> empty() {
+    return new SystemTable<>(_ -> List.of());
+  }
+
+  public List<ResultColumn> columns() {
+    return columns;
+  }
+
+  SystemTable<T> column(String name, Type type, Function<T, @Nullable Object> value) {
+    columns.add(new ResultColumn(name, type));
+    values.add(value);
+    return this;
+  }
+
+  SystemTable<T> text(String name, Function<T, @Nullable Object> value) {
+    return column(name, Type.TEXT, value);
+  }
+
+  SystemTable<T> flag(String name, Function<T, @Nullable Object> value) {
+    return column(name, Type.BOOLEAN, value);
+  }
+
+  SystemTable<T> number(String name, Function<T, @Nullable Number> value) {
+    return column(
+        name,
+        Type.INTEGER,
+        object -> Optional.ofNullable(value.apply(object)).map(Number::longValue).orElse(null));
+  }
+
+  /** Adds columns, named with spaces between, that have this value in every row. */
+  SystemTable<T> fixed(String names, Object value) {
+    for (String name : names.split(" ")) {
+      switch (value) {
+        case Number number -> number(name, _ -> number);
+        case Boolean _ -> flag(name, _ -> value);
+        default -> text(name, _ -> value);
+      }
+    }
+    return this;
+  }
+
+  /** Adds text columns, named with spaces between, that are always NULL. */
+  SystemTable<T> nulls(String names) {
+    Stream.of(names.split(" ")).forEach(name -> text(name, _ -> null));
+    return this;
+  }
+
+  @Override
+  public RowSource open(Execution execution) {
+    record Made(List<List<Object>> rows) {}
+    return RowSource.of(
+        execution
+            .once(
+                this,
+                Made.class,
+                () ->
+                    new Made(objects.apply(Catalog.of(execution)).stream().map(this::row).toList()))
+            .rows());
+  }
+
+  private List<Object> row(T object) {
+    return Arrays.asList(values.stream().map(value -> value.apply(object)).toArray());
+  }
+}

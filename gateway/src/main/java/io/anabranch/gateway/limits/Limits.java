@@ -1,0 +1,36 @@
+package io.anabranch.gateway.limits;
+
+import java.time.Duration;
+
+/** The sizes past which a gateway refuses. docs/limits.md lists them for users. */
+public final class Limits {
+  /** One protocol message, which bounds a statement's text and the parameters of one execution. */
+  public static final int MESSAGE_BYTES = 32 << 20;
+
+  /** One row in its stored encoding. */
+  public static final int ROW_BYTES = 8 << 20;
+
+  public static final int RESULT_COLUMNS = 1664;
+  public static final int CONNECTIONS = 4096;
+
+  /** Prepared statements, and portals, of one connection. */
+  public static final int NAMED_OBJECTS = 10_000;
+
+  /** What one sort holds in memory before it spills to disk. */
+  public static final int SORT_MEMORY_BYTES = 32 << 20;
+
+  /** What one sort may spill. */
+  public static final long SORT_DISK_BYTES = 16L << 30;
+
+  /** What one statement may hold for groups, distinct values or returned rows. */
+  public static final long STATEMENT_MEMORY_BYTES = 256L << 20;
+
+  /**
+   * The key ranges that IN lists may multiply into. Past it, a wider range is scanned and filtered.
+   */
+  public static final int KEY_RANGES = 100_000;
+
+  public static final Duration AUTHENTICATION_TIME = Duration.ofSeconds(20);
+
+  private Limits() {}
+}

@@ -1,0 +1,78 @@
+package io.anabranch.gateway.limits;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The heap that all connections together may hold in large messages, sorts and groups. */
+public final class MemoryBudget {
+  private static final long GRAIN_BYTES = 64 * 1024;
+
+  private final AtomicLong free;
+
+  public MemoryBudget(long bytes) {
+    this.free = new AtomicLong(bytes);
+  }
+
+  public Account open() {
+    return new Account();
+  }
+
+  /** One user's share, for one thread. It draws on the budget in grains, to touch it rarely. */
+  public final class Account implements AutoCloseable {
+    private long used;
+    private long drawn;
+
+    private Account() {}
+
+    public long used() {
+      return used;
+    }
+
+    /** Counts the bytes, unless the gateway or this account has no room for them. */
+    public boolean tryReserve(long bytes) {
+      if (used + bytes > Limits.STATEMENT_MEMORY_BYTES) {
+        return false;
+      }
+      // The first grain is free, so that small statements run while large ones hold the budget.
+      long missing = used + bytes - drawn - GRAIN_BYTES;
+      if (missing > 0) {
+        long draw = missing + GRAIN_BYTES;
+        if (free.addAndGet(-draw) < 0) {
+          free.addAndGet(draw);
+          return false;
+        }
+        drawn += draw;
+      }
+      used += bytes;
+      return true;
+    }
+
+    public void reserve(long bytes, String purpose) {
+      if (!tryReserve(bytes)) {
+        throw new SqlException(
+            SqlState.OUT_OF_MEMORY,
+            "out of memory for " + purpose,
+            "It holds "
+                + (used >> 20)
+                + " MB. One statement may hold "
+                + (Limits.STATEMENT_MEMORY_BYTES >> 20)
+                + " MB, if the gateway has that much free.",
+            "Work on fewer rows at a time.");
+      }
+    }
+
+    public void releaseAll() {
+      if (drawn > 0) {
+        free.addAndGet(drawn);
+      }
+      drawn = 0;
+      used = 0;
+    }
+
+    @Override
+    public void close() {
+      releaseAll();
+    }
+  }
+}

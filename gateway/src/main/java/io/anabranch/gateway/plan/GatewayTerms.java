@@ -1,0 +1,261 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.gateway.introspect.ArrayText;
+import io.anabranch.gateway.introspect.SystemFunction;
+import io.anabranch.gateway.introspect.SystemFunctions;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the terms that only a gateway can evaluate: subqueries, system functions, and the arrays
+ * and types of the system catalogs.
+ */
+final class GatewayTerms {
+  private final Names names;
+  private final Binder binder;
+  private final Slots slots;
+
+  GatewayTerms(Names names, Binder binder) {
+    this.names = names;
+    this.binder = binder;
+    this.slots = names.planning.slots;
+  }
+
+  /** Returns null for a term that the binder knows. */
+  @Nullable Expr bind(Term term) {
+    Expr bound = tryBind(term);
+    if (bound instanceof Expr.Parameter
+        && names.isOnShards()
+        && term.contains(part -> part instanceof Term.Name name && names.find(name).isPresent())
+        && !(term instanceof Term.Cast)
+        && !term.contains(Grouping::isAggregate)) {
+      throw SqlException.unsupported("a table column inside an array or a system function");
+    }
+    return bound;
+  }
+
+  private @Nullable Expr tryBind(Term term) {
+    return switch (term) {
+      case Term.Call call -> call(call);
+      case Term.Cast cast -> cast(cast);
+      case Term.Subquery subquery -> subquery(subquery);
+      case Term.Quantified quantified when !names.isOnShards() -> quantified(quantified);
+      case Term.Form form when form.kind() == Term.Form.Kind.ARRAY -> array(form.operands());
+      case Term.Subscript subscript ->
+          element(
+              subscript.array(),
+              subscript.index(),
+              subscript.array() instanceof Term.Call ? Type.TEXT : Type.INTEGER);
+      case Term.Field field when SetFunctions.EXPANDED_FIELDS.contains(field.name()) ->
+          element(
+              field.value(),
+              new Term.Numeral(
+                  String.valueOf(SetFunctions.EXPANDED_FIELDS.indexOf(field.name()) + 1)),
+              Type.INTEGER);
+      default -> null;
+    };
+  }
+
+  private @Nullable Expr call(Term.Call call) {
+    if (call.name().equals("anabranch_shard_of") && call.arguments().size() == 1) {
+      return Typing.function(
+          call.name(),
+          List.of(
+              binder.bind(call.arguments().getFirst()),
+              Exprs.constant(Type.INTEGER, (long) names.planning.shardCount)));
+    }
+    if (call.name().equals("pg_typeof") && call.arguments().size() == 1) {
+      return Exprs.constant(
+          Type.TEXT, Type.of(binder.bind(call.arguments().getFirst()).type().kind()).sqlName());
+    }
+    SystemFunction function = SystemFunctions.find(call.name()).orElse(null);
+    if (function == null) {
+      return null;
+    }
+    if (call.arguments().size() < function.required()
+        || call.arguments().size() > function.parameters().size()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function "
+              + call.name()
+              + " with "
+              + call.arguments().size()
+              + " arguments does not exist");
+    }
+    List<Formula> arguments =
+        IntStream.range(0, call.arguments().size())
+            .mapToObj(i ->
+                new Formula(
+                    binder.bindAs(
+                        call.arguments().get(i), function.parameters().get(i), call.name())))
+            .toList();
+    return slots.computed(
+        function.result(),
+        execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
+  }
+
+  private @Nullable Expr cast(Term.Cast cast) {
+    if (cast.type().array()) {
+      return arrayValue(cast.operand());
+    }
+    return switch (cast.type().name()) {
+      case "oid" ->
+          binder.bind(new Term.Cast(cast.operand(), new TypeName("int8", List.of(), false)));
+      case "name", "regproc" -> Typing.cast(binder.bind(cast.operand()), Type.TEXT);
+      // A name stands for its number, to be compared; a number for its name, to be shown.
+      case "regclass", "regtype", "regnamespace" ->
+          call(
+              Term.Call.of(
+                  cast.type().name()
+                      + (binder.bind(cast.operand()).type().isInteger() ? "out" : "in"),
+                  List.of(cast.operand())));
+      default -> null;
+    };
+  }
+
+  private Expr subquery(Term.Subquery subquery) {
+    Names inner = names.inner();
+    QueryPlan plan = QueryPlanner.plan(subquery.query(), inner, List.of());
+    if (subquery.use() != Term.Subquery.Use.EXISTS && plan.columns().size() != 1) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    Type type =
+        switch (subquery.use()) {
+          case EXISTS -> Type.BOOLEAN;
+          case ARRAY -> Type.TEXT;
+          case SCALAR -> plan.types().getFirst();
+        };
+    Slots.Computation value =
+        execution -> {
+          try (RowSource rows = plan.rows().open(execution)) {
+            return switch (subquery.use()) {
+              case EXISTS -> rows.next() != null;
+              case ARRAY -> collect(rows, plan.types().getFirst(), execution);
+              case SCALAR -> only(rows);
+            };
+          }
+        };
+    return slots.computed(
+        type,
+        inner.isCorrelated()
+            ? value
+            : execution ->
+                execution
+                    .once(
+                        value, Optional.class, () -> Optional.ofNullable(value.compute(execution)))
+                    .map(found -> found)
+                    .orElse(null));
+  }
+
+  private static @Nullable Object only(RowSource rows) {
+    List<Object> row = rows.next();
+    if (row != null && rows.next() != null) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "more than one row returned by a subquery used as an expression");
+    }
+    return row == null ? null : row.getFirst();
+  }
+
+  private static String collect(RowSource rows, Type type, Execution execution) {
+    List<@Nullable String> elements = new ArrayList<>();
+    rows.drain(row -> {
+      execution.hold(row, "an array");
+      elements.add(text(type, row.getFirst(), execution));
+    });
+    return ArrayText.format(elements);
+  }
+
+  private Expr array(List<Term> terms) {
+    List<Formula> elements = terms.stream().map(term -> new Formula(binder.bind(term))).toList();
+    return slots.computed(
+        Type.TEXT,
+        execution ->
+            ArrayText.format(
+                elements.stream()
+                    .<@Nullable String>map(
+                        element -> text(element.type(), element.evaluate(execution), execution))
+                    .toList()));
+  }
+
+  /** Binds an array, which is held as its text. */
+  private Expr arrayValue(Term term) {
+    if (!names.planning.readsCatalogs
+        && !(term instanceof Term.Call)
+        && !(term instanceof Term.Subquery)) {
+      throw SqlException.unsupported("an array, outside the system catalogs,");
+    }
+    return binder.bindAs(term, Type.TEXT, "an array operation");
+  }
+
+  private Expr element(Term arrayTerm, Term indexTerm, Type type) {
+    Formula array = new Formula(arrayValue(arrayTerm));
+    Formula index = new Formula(binder.bindAs(indexTerm, Type.BIGINT, "a subscript"));
+    return slots.computed(
+        type,
+        execution ->
+            array.evaluate(execution) instanceof String text
+                    && index.evaluate(execution) instanceof Long position
+                ? value(type, ArrayText.parse(text).get(position), execution)
+                : null);
+  }
+
+  private Expr quantified(Term.Quantified term) {
+    Expr value = binder.bind(term.value());
+    // Wide enough that an element which is merely different is no error.
+    Expr.Parameter element =
+        slots.register(value.type().isInteger() ? Type.NUMERIC : Type.of(value.type().kind()));
+    Formula test = new Formula(Typing.operator(term.symbol(), List.of(value, element)));
+    Formula array = new Formula(arrayValue(term.array()));
+    return slots.computed(
+        Type.BOOLEAN,
+        execution -> {
+          if (!(array.evaluate(execution) instanceof String text)) {
+            return null;
+          }
+          Boolean verdict = term.all();
+          for (String candidate : ArrayText.parse(text).elements()) {
+            execution.load(
+                List.of(element),
+                Collections.singletonList(value(element.type(), candidate, execution)));
+            Object outcome = test.evaluate(execution);
+            if (outcome == null) {
+              verdict = null;
+            } else if (!outcome.equals(term.all())) {
+              return outcome;
+            }
+          }
+          return verdict;
+        });
+  }
+
+  private static @Nullable String text(Type type, @Nullable Object value, Execution execution) {
+    return value == null
+        ? null
+        : TextFormat.format(type, value, execution.session().settings().zone());
+  }
+
+  private static @Nullable Object value(Type type, @Nullable String text, Execution execution) {
+    return text == null
+        ? null
+        : TextFormat.parse(type, text, execution.session().settings().zone());
+  }
+}

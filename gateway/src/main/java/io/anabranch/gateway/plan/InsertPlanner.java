@@ -1,0 +1,214 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Defaults;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.Relation;
+import io.anabranch.gateway.exec.RowBatch;
+import io.anabranch.gateway.exec.RowOrder;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.gateway.exec.Sorter;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.Write;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans INSERT. The gateway computes each row, and the shard that owns it does the rest. */
+final class InsertPlanner {
+  private static final String TAG = "INSERT 0";
+
+  private final Planning planning;
+  private final Write.Insert insert;
+  private final Table table;
+  private final List<Column> targets;
+  private final List<Expr> defaults;
+
+  InsertPlanner(Planning planning, Write.Insert insert) {
+    this.planning = planning;
+    this.insert = insert;
+    this.table = planning.table(insert.table().name());
+    this.targets = Defaults.columns(table, insert.columns());
+    this.defaults =
+        table.columns().stream().map(column -> Defaults.of(column, planning.slots)).toList();
+  }
+
+  WritePlan plan() {
+    Relation rows =
+        switch (insert.rows()) {
+          case Write.Values values -> values(values.rows());
+          case Write.Selected selected -> selected(selected.query());
+        };
+    Names names = WritePlanner.scope(planning, table, insert.table());
+    Outputs returning = new Outputs(insert.returning(), names, names.binder(), List.of());
+    Conflicts conflicts = Conflicts.plan(planning, table, insert);
+    ShardStep step =
+        ShardStep.of(
+            planning.schema,
+            table,
+            conflicts.excluded(),
+            renumber ->
+                new Operation.Insert(
+                    table.id(),
+                    conflicts.operation(renumber),
+                    returning.values.stream().map(renumber).toList()));
+    Insertion insertion =
+        new Insertion(
+            new RowBatch.Target(table),
+            step,
+            Mover.of(planning.schema, table, conflicts.assignments()));
+    planning.steps.add("Insert on " + table.name());
+    if (insert.rows() instanceof Write.Values) {
+      return new WritePlan(
+          "INSERT",
+          returning.columns,
+          insertion.mover() == null,
+          execution -> insertion.atOnce(execution, rows.open(execution)));
+    }
+    // DO UPDATE must see all rows together, to refuse one that it would change twice.
+    return new WritePlan(
+        "INSERT",
+        returning.columns,
+        false,
+        conflicts.assignments().isEmpty()
+            ? execution -> insertion.inBatches(execution, rows.open(execution), returning.types())
+            : execution ->
+                insertion.atOnce(
+                    execution,
+                    rows.open(execution)
+                        .map(row -> {
+                          execution.hold(row, "INSERT with ON CONFLICT DO UPDATE");
+                          return row;
+                        })));
+  }
+
+  private record Insertion(RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
+    Outcome atOnce(Execution execution, RowSource rows) {
+      RowBatch batch = new RowBatch(target, execution.shardCount());
+      rows.drain(row -> batch.add(row, 0));
+      return send(execution, batch);
+    }
+
+    Outcome inBatches(Execution execution, RowSource rows, List<Type> returnedTypes) {
+      Sorter returned = new Sorter(execution, returnedTypes, RowOrder.NONE, Paging.ALL);
+      long count = 0;
+      try (rows) {
+        List<Object> row = rows.next();
+        do {
+          RowBatch batch = new RowBatch(target, execution.shardCount());
+          for (; row != null && !batch.isFull(); row = rows.next()) {
+            batch.add(row, 0);
+          }
+          Outcome outcome = send(execution, batch);
+          count += outcome.count();
+          outcome.rows().drain(returned::add);
+        } while (row != null);
+      }
+      return new Outcome(TAG, count, returned.finish());
+    }
+
+    private Outcome send(Execution execution, RowBatch batch) {
+      Result result = step.run(execution, batch.route(step.arguments(execution)));
+      RowSource returned = batch.returned(execution, result);
+      if (mover != null) {
+        mover.move(execution, result.moved());
+      }
+      return new Outcome(TAG, result.count(), returned);
+    }
+  }
+
+  private Relation values(List<List<Term>> rows) {
+    Binder binder = new Names(planning).binder();
+    List<Formula> fallback = Formula.all(defaults);
+    List<List<Formula>> formulas = new ArrayList<>();
+    for (List<Term> terms : rows) {
+      checkWidth(terms.size());
+      List<Formula> row = new ArrayList<>(fallback);
+      for (int i = 0; i < terms.size(); i++) {
+        Column column = targets.get(i);
+        if (!(terms.get(i) instanceof Term.Default)) {
+          Expr value = binder.assign(terms.get(i), column);
+          if (takesValue(column)) {
+            row.set(table.position(column.id()), new Formula(value));
+          }
+        }
+      }
+      formulas.add(row);
+    }
+    return execution ->
+        RowSource.of(
+            com.google.common.collect.Lists.transform(
+                formulas, row -> Formula.evaluate(row, execution)));
+  }
+
+  private Relation selected(Query query) {
+    QueryPlan source =
+        QueryPlanner.plan(query, new Names(planning), targets.stream().map(Column::type).toList());
+    checkWidth(source.columns().size());
+    List<Expr.Parameter> registers = planning.slots.registers(source.types());
+    List<Expr> row = new ArrayList<>(defaults);
+    for (int i = 0; i < registers.size(); i++) {
+      Column column = targets.get(i);
+      if (takesValue(column)) {
+        row.set(table.position(column.id()), Binder.assign(registers.get(i), column));
+      }
+    }
+    List<Formula> formulas = Formula.all(row);
+    // A query of tables is read to its end first, or it might meet the rows that it inserts.
+    Relation rows =
+        planning.tableReads == 0
+            ? source.rows()
+            : execution ->
+                Sorter.sort(
+                    execution,
+                    source.rows().open(execution),
+                    source.types(),
+                    RowOrder.NONE,
+                    Paging.ALL);
+    return execution ->
+        rows.open(execution)
+            .map(found -> {
+              execution.load(registers, found);
+              return Formula.evaluate(formulas, execution);
+            });
+  }
+
+  private boolean takesValue(Column column) {
+    if (column.identity() != null
+        && column.identity().kind() != Column.Identity.Kind.SERIAL
+        && insert.overriding() != Write.Overriding.NONE) {
+      return insert.overriding() == Write.Overriding.SYSTEM_VALUE;
+    }
+    if (WritePlanner.isAlwaysGenerated(column)) {
+      throw new SqlException(
+          SqlState.GENERATED_ALWAYS,
+          "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"",
+          null,
+          column.identity() == null ? null : "Use OVERRIDING SYSTEM VALUE to override.");
+    }
+    return true;
+  }
+
+  private void checkWidth(int values) {
+    if (values > targets.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (values < insert.columns().size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+  }
+}

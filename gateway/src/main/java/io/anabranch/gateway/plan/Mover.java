@@ -1,0 +1,34 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.RowBatch;
+import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.sql.Operation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Inserts the rows that an update took off their shard by changing their shard key. */
+record Mover(RowBatch.Target target, ShardStep insert) {
+  /** Returns null if the assignments cannot move a row. */
+  static @Nullable Mover of(Schema schema, Table table, List<Operation.Assignment> assignments) {
+    boolean generatedKey = table.column(table.shardKey()).generated() != null;
+    if (assignments.stream()
+        .noneMatch(assignment -> generatedKey || assignment.column().equals(table.shardKey()))) {
+      return null;
+    }
+    return new Mover(
+        new RowBatch.Target(table),
+        ShardStep.of(schema, table, _ -> new Operation.Insert(table.id(), null, List.of())));
+  }
+
+  void move(Execution execution, List<Bytes> rows) {
+    if (!rows.isEmpty()) {
+      RowBatch batch = new RowBatch(target, execution.shardCount());
+      rows.forEach(row -> batch.add(row, 0));
+      insert.run(execution, batch.route(insert.arguments(execution))).close();
+    }
+  }
+}

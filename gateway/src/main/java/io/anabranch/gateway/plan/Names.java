@@ -1,0 +1,212 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The columns and WITH queries that one level of a statement can name. */
+final class Names implements Scope {
+  /** A column in reach, and how it is read. */
+  record Attribute(ResultColumn column, Expr value) {}
+
+  /**
+   * The columns of one FROM item. Those of EXCLUDED, and the second of a USING pair, need their
+   * qualifier.
+   */
+  record Range(String alias, List<Attribute> attributes, Set<String> qualifiedOnly) {}
+
+  final Planning planning;
+
+  /** The ranges whose columns were named since this was last cleared. */
+  final BitSet rangesRead = new BitSet();
+
+  private final @Nullable Names outer;
+  private final List<Range> ranges = new ArrayList<>();
+  private final Map<String, QueryPlan> common = new HashMap<>();
+  private final Map<Term, Expr> boundTerms = new HashMap<>();
+  private boolean correlated;
+  private boolean onShards;
+
+  Names(Planning planning) {
+    this(planning, null);
+  }
+
+  private Names(Planning planning, @Nullable Names outer) {
+    this.planning = planning;
+    this.outer = outer;
+  }
+
+  Names inner() {
+    return new Names(planning, this);
+  }
+
+  Binder binder() {
+    return planning.binder(this);
+  }
+
+  /** Returns whether a column of an outer level was named. */
+  boolean isCorrelated() {
+    return correlated;
+  }
+
+  List<Range> ranges() {
+    return ranges;
+  }
+
+  void add(Range range) {
+    if (!range.alias().isEmpty()
+        && ranges.stream().anyMatch(other -> other.alias().equals(range.alias()))) {
+      throw SqlException.unsupported("naming table \"" + range.alias() + "\" twice in FROM");
+    }
+    ranges.add(range);
+  }
+
+  /**
+   * Returns whether this level's rows exist only on shards, where the gateway's own terms cannot
+   * read them.
+   */
+  boolean isOnShards() {
+    return onShards;
+  }
+
+  void add(Table table, String alias) {
+    onShards = true;
+    add(
+        new Range(
+            alias,
+            table.columns().stream()
+                .map(column ->
+                    new Attribute(
+                        new ResultColumn(
+                            column.name(),
+                            column.type(),
+                            new ResultColumn.Origin(
+                                table.id(), column.id(), table.position(column.id()) + 1)),
+                        column.reference()))
+                .toList(),
+            Set.of()));
+  }
+
+  /** Adds columns that are read from new registers, and returns those. */
+  List<Expr.Parameter> add(String alias, List<ResultColumn> columns, Set<String> qualifiedOnly) {
+    List<Expr.Parameter> registers = planning.slots.registers(ResultColumn.types(columns));
+    add(
+        new Range(
+            alias,
+            IntStream.range(0, columns.size())
+                .mapToObj(i -> new Attribute(columns.get(i), registers.get(i)))
+                .toList(),
+            qualifiedOnly));
+    return registers;
+  }
+
+  void define(String name, QueryPlan plan) {
+    common.put(name, plan);
+  }
+
+  Optional<QueryPlan> common(RelationName name) {
+    QueryPlan plan = name.schema() == null ? common.get(name.name()) : null;
+    if (plan != null || outer == null) {
+      return Optional.ofNullable(plan);
+    }
+    return outer.common(name);
+  }
+
+  /** Makes a term, such as a window function, stand for a value that an earlier stage supplies. */
+  void supply(Term term, Expr value) {
+    boundTerms.put(term, value);
+  }
+
+  /** Returns the columns that {@code *} or {@code t.*} stands for. */
+  List<Attribute> expand(Term.Star star) {
+    List<Range> chosen =
+        ranges.stream()
+            .filter(range ->
+                star.qualifier() == null
+                    ? !range.alias().isEmpty()
+                    : range.alias().equals(star.qualifier()))
+            .toList();
+    if (chosen.isEmpty()) {
+      throw star.qualifier() == null
+          ? new SqlException(
+              SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
+          : missingTable(star.qualifier());
+    }
+    if (star.qualifier() == null
+        && chosen.stream().anyMatch(range -> !range.qualifiedOnly().isEmpty())) {
+      throw SqlException.unsupported("* over a join with USING");
+    }
+    return chosen.stream().flatMap(range -> range.attributes().stream()).toList();
+  }
+
+  /** Finds a column of this level alone. */
+  Optional<Attribute> find(Term.Name name) {
+    Attribute found = null;
+    for (int i = 0; i < ranges.size(); i++) {
+      Range range = ranges.get(i);
+      if (name.qualifier() == null
+          ? range.qualifiedOnly().contains(name.name())
+          : !range.alias().equals(name.qualifier())) {
+        continue;
+      }
+      for (Attribute attribute : range.attributes()) {
+        if (attribute.column().name().equals(name.name())) {
+          if (found != null) {
+            throw new SqlException(
+                SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name.name() + "\" is ambiguous");
+          }
+          found = attribute;
+          rangesRead.set(i);
+        }
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  @Override
+  public Expr column(Term.Name name) {
+    Optional<Attribute> own = find(name);
+    if (own.isPresent()) {
+      return own.get().value();
+    }
+    if (name.qualifier() != null
+        && ranges.stream().anyMatch(range -> range.alias().equals(name.qualifier()))) {
+      throw Scope.undefined(name);
+    }
+    if (outer == null) {
+      throw name.qualifier() == null ? Scope.undefined(name) : missingTable(name.qualifier());
+    }
+    correlated = true;
+    Expr value = outer.column(name);
+    if (outer.onShards && outer.find(name).isPresent()) {
+      throw SqlException.unsupported("a subquery that reads a column of the outer table");
+    }
+    return value;
+  }
+
+  @Override
+  public @Nullable Expr intercept(Term term, Binder binder) {
+    Expr supplied = boundTerms.isEmpty() ? null : boundTerms.get(term);
+    return supplied != null ? supplied : new GatewayTerms(this, binder).bind(term);
+  }
+
+  private static SqlException missingTable(String alias) {
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
+  }
+}

@@ -1,0 +1,107 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.exec.RowOrder;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A select list or a RETURNING list, followed by any sort keys that are not in it. */
+final class Outputs {
+  final List<ResultColumn> columns = new ArrayList<>();
+  final List<Expr> values = new ArrayList<>();
+  private final Binder binder;
+
+  /**
+   * Binds the list. A bare literal or parameter takes the type that the hints have at its place.
+   */
+  Outputs(List<Query.Output> outputs, Names names, Binder binder, List<Type> hints) {
+    this.binder = binder;
+    for (Query.Output output : outputs) {
+      Term term = output.value();
+      if (term instanceof Term.Star star) {
+        names
+            .expand(star)
+            .forEach(attribute -> {
+              columns.add(attribute.column());
+              values.add(attribute.value());
+            });
+        continue;
+      }
+      boolean untyped =
+          term instanceof Term.Text || term instanceof Term.Null || term instanceof Term.Parameter;
+      Expr value =
+          untyped && values.size() < hints.size()
+              ? binder.bindAs(term, Type.of(hints.get(values.size()).kind()), "SELECT")
+              : binder.bind(term);
+      ResultColumn.Origin origin =
+          term instanceof Term.Name name
+              ? names.find(name).map(attribute -> attribute.column().origin()).orElse(null)
+              : null;
+      columns.add(new ResultColumn(output.name(), value.type(), origin));
+      values.add(value);
+    }
+    if (columns.size() > Limits.RESULT_COLUMNS) {
+      throw new SqlException(
+          SqlState.TOO_MANY_COLUMNS,
+          "target lists can have at most " + Limits.RESULT_COLUMNS + " entries");
+    }
+  }
+
+  List<Type> types() {
+    return values.stream().map(Expr::type).toList();
+  }
+
+  RowOrder order(List<Query.SortKey> keys) {
+    return new RowOrder(
+        keys.stream()
+            .map(key -> {
+              int column =
+                  find(key.value(), "ORDER BY").orElseGet(() -> place(binder.bind(key.value())));
+              return new RowOrder.Key(
+                  column, values.get(column).type(), key.descending(), key.nullsFirst());
+            })
+            .toList());
+  }
+
+  /** Finds the result column that a term names by its number or name. */
+  java.util.OptionalInt find(Term term, String clause) {
+    if (term instanceof Term.Numeral(String digits) && digits.matches("-?\\d{1,9}")) {
+      int position = Integer.parseInt(digits);
+      if (position < 1 || position > columns.size()) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            clause + " position " + position + " is not in select list");
+      }
+      return java.util.OptionalInt.of(position - 1);
+    }
+    if (term instanceof Term.Numeral || term instanceof Term.Text || term instanceof Term.Null) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "non-integer constant in " + clause);
+    }
+    int[] matches =
+        IntStream.range(0, columns.size())
+            .filter(i -> term.equals(new Term.Name(null, columns.get(i).name())))
+            .toArray();
+    if (IntStream.of(matches).mapToObj(values::get).distinct().count() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_COLUMN,
+          clause + " \"" + columns.get(matches[0]).name() + "\" is ambiguous");
+    }
+    return IntStream.of(matches).findFirst();
+  }
+
+  private int place(Expr value) {
+    if (!values.contains(value)) {
+      values.add(value);
+    }
+    return values.indexOf(value);
+  }
+}

@@ -1,0 +1,43 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement planned on one version of a schema. Sessions share it.
+ *
+ * @param columns the result's columns, or null if the statement gives no rows
+ * @param verb what to call it when a read-only transaction refuses it
+ */
+public record Planned(
+    long schemaVersion,
+    List<Type> parameterTypes,
+    Slots slots,
+    @Nullable List<ResultColumn> columns,
+    Command command,
+    Effect effect,
+    String verb,
+    boolean usesTables) {
+  public boolean writes() {
+    return effect == Effect.WRITES || effect == Effect.WRITES_AT_ONCE;
+  }
+
+  /** Runs the statement. */
+  public interface Command {
+    Outcome run(Execution execution);
+  }
+
+  /** What a statement does to rows, from least to most. */
+  public enum Effect {
+    READS,
+    LOCKS,
+    /** Writes in one step, so it needs no transaction around it. */
+    WRITES_AT_ONCE,
+    WRITES
+  }
+}

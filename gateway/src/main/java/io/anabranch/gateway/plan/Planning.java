@@ -1,0 +1,40 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Parameters;
+import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.RelationName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one statement share while it is planned. */
+final class Planning {
+  final Schema schema;
+  final int shardCount;
+  final Slots slots;
+  final Parameters parameters;
+  final List<String> steps = new ArrayList<>();
+  int tableReads;
+  boolean locks;
+  boolean readsCatalogs;
+
+  Planning(Schema schema, int shardCount, List<@Nullable Type> declaredParameters) {
+    this.schema = schema;
+    this.shardCount = shardCount;
+    this.slots = new Slots(declaredParameters.size());
+    this.parameters = new Parameters(declaredParameters);
+  }
+
+  Binder binder(Scope scope) {
+    return new Binder(scope, parameters);
+  }
+
+  Table table(RelationName name) {
+    return Planner.table(schema, name);
+  }
+}

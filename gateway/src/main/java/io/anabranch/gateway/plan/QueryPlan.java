@@ -1,0 +1,35 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Relation;
+import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.model.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A planned query, or anything else that can stand in FROM. */
+record QueryPlan(List<ResultColumn> columns, Relation rows) {
+  List<Type> types() {
+    return ResultColumn.types(columns);
+  }
+
+  /** Returns the plan with its first columns renamed. */
+  QueryPlan renamed(List<String> names) {
+    if (names.size() > columns.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "table has "
+              + columns.size()
+              + " columns available but "
+              + names.size()
+              + " columns specified");
+    }
+    List<ResultColumn> renamed = new ArrayList<>(columns);
+    for (int i = 0; i < names.size(); i++) {
+      renamed.set(
+          i, new ResultColumn(names.get(i), columns.get(i).type(), columns.get(i).origin()));
+    }
+    return new QueryPlan(renamed, rows);
+  }
+}

@@ -1,0 +1,103 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a session's running statement, from any thread. A request between statements is ignored.
+ */
+public final class Cancellation {
+  private final io.anabranch.protocol.client.Session shards;
+  private final Scheduler scheduler;
+  private boolean running;
+  private long timedStatements;
+  private @Nullable CompletableFuture<Void> timeout;
+  private @Nullable CompletableFuture<Void> pause;
+  private volatile @Nullable String reason;
+
+  Cancellation(io.anabranch.protocol.client.Session shards, Scheduler scheduler) {
+    this.shards = shards;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Marks the start of a statement, which may run for the given time, or for ever if that is zero.
+   */
+  public synchronized void start(Duration limit) {
+    running = true;
+    if (!limit.isZero()) {
+      CompletableFuture<Void> timer = scheduler.after(limit);
+      timeout = timer;
+      long number = ++timedStatements;
+      timer.thenRun(() -> expire(number));
+    }
+  }
+
+  public synchronized void finish() {
+    running = false;
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
+    if (reason != null) {
+      reason = null;
+      shards.clearCancel();
+    }
+  }
+
+  public void request() {
+    request("user request");
+  }
+
+  public boolean requested() {
+    return reason != null;
+  }
+
+  public void check() {
+    if (requested()) {
+      throw error();
+    }
+  }
+
+  /**
+   * Returns the error, or if it is a shard's report of this cancellation, one that gives the cause.
+   */
+  public SqlException explain(SqlException error) {
+    return error.state() == SqlState.QUERY_CANCELED && requested() ? error() : error;
+  }
+
+  private SqlException error() {
+    return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + reason);
+  }
+
+  /** Waits, unless the statement is cancelled first. */
+  public void sleep(Duration time) {
+    CompletableFuture<Void> timer = scheduler.after(time);
+    synchronized (this) {
+      pause = timer;
+    }
+    check();
+    scheduler.await(timer.exceptionally(_ -> null));
+    check();
+  }
+
+  private synchronized void expire(long number) {
+    if (timeout != null && number == timedStatements) {
+      request("statement timeout");
+    }
+  }
+
+  private synchronized void request(String cause) {
+    if (running) {
+      reason = cause;
+      shards.cancel();
+      if (pause != null) {
+        pause.cancel(false);
+      }
+    }
+  }
+}

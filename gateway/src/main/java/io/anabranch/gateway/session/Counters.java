@@ -1,0 +1,111 @@
+package io.anabranch.gateway.session;
+
+import com.google.common.cache.CacheBuilder;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Values;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.client.ClusterClient;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Hands out the values of serial and identity columns, from blocks leased from a shard.
+ *
+ * <p>A branch keeps receiving production's rows, so its own values start near the far end of the
+ * column's type, where production's will not meet them.
+ */
+public final class Counters {
+  private static final long SMALLEST_BLOCK = 32;
+  private static final long LARGEST_BLOCK = 1 << 16;
+  private static final long BUSY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The type is part of the key so that widening moves a branch's values along. */
+  private record Key(DatabaseId database, ColumnId column, Type type) {}
+
+  /** A run of ordinals: the nth value of a column is start + n * increment. */
+  private static final class Block {
+    final ReentrantLock lock = new ReentrantLock();
+    long next;
+    long end;
+    long size;
+    long leasedAtNanos;
+  }
+
+  private final ClusterClient cluster;
+  private final Scheduler scheduler;
+  private final ConcurrentMap<Key, Block> blocks =
+      CacheBuilder.newBuilder().maximumSize(100_000).<Key, Block>build().asMap();
+
+  public Counters(ClusterClient cluster, Scheduler scheduler) {
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+  }
+
+  public long next(DatabaseId database, Column column) {
+    Column.Identity identity = Objects.requireNonNull(column.identity());
+    Key key = new Key(database, column.id(), column.type());
+    long ordinal = nextOrdinal(key, identity);
+    try {
+      long value =
+          Math.addExact(identity.start(), Math.multiplyExact(ordinal, identity.increment()));
+      return (Long) Values.fit(column.type(), value, false);
+    } catch (ArithmeticException | SqlException e) {
+      throw new SqlException(
+          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+          "the counter of column \""
+              + column.name()
+              + "\" has reached the end of type "
+              + column.type().sqlName());
+    }
+  }
+
+  private long nextOrdinal(Key key, Column.Identity identity) {
+    Block block = blocks.computeIfAbsent(key, _ -> new Block());
+    block.lock.lock();
+    try {
+      if (block.next == block.end) {
+        boolean busy =
+            block.size > 0
+                && scheduler.nanos() - block.leasedAtNanos < BUSY_NANOS
+                && key.type().kind() != Type.Kind.SMALLINT;
+        block.size =
+            busy
+                ? Math.min(4 * block.size, LARGEST_BLOCK)
+                : Math.max(block.size / 2, SMALLEST_BLOCK);
+        block.next =
+            cluster
+                .database(key.database())
+                .lease(key.column().value(), firstOrdinal(key, identity), block.size);
+        block.end = block.next + block.size;
+        block.leasedAtNanos = scheduler.nanos();
+      }
+      return block.next++;
+    } finally {
+      block.lock.unlock();
+    }
+  }
+
+  private static long firstOrdinal(Key key, Column.Identity identity) {
+    if (key.database().equals(DatabaseId.PRODUCTION)) {
+      return 0;
+    }
+    // The bigint start is below 2^53, so that JavaScript clients read the values exactly.
+    long branchStart =
+        switch (key.type().kind()) {
+          case SMALLINT -> 30_000L;
+          case INTEGER -> 2_000_000_000L;
+          default -> 8_000_000_000_000_000L;
+        };
+    return Math.max(
+        0,
+        (Long.signum(identity.increment()) * branchStart - identity.start()) / identity.increment()
+            + 1);
+  }
+}

@@ -1,0 +1,39 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.client.ClusterClient;
+import java.util.List;
+
+/** Finds the database that a client names. A gateway serves either production or the branches. */
+public final class Databases {
+  public static final String PRODUCTION = "production";
+
+  private final ClusterClient cluster;
+  private final boolean servesBranches;
+
+  public Databases(ClusterClient cluster, boolean servesBranches) {
+    this.cluster = cluster;
+    this.servesBranches = servesBranches;
+  }
+
+  public DatabaseId resolve(String name) {
+    if (name.equals(PRODUCTION) == servesBranches) {
+      throw new SqlException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"" + name + "\" does not exist",
+          "This gateway serves " + (servesBranches ? "branches." : "production."),
+          "Run `anabranch url` with the database's name for its address.");
+    }
+    return servesBranches
+        ? cluster.askAny(new BranchRequests.Resolve(name))
+        : DatabaseId.PRODUCTION;
+  }
+
+  /** Returns the databases that this gateway serves. */
+  public List<String> names() {
+    return servesBranches ? List.of() : List.of(PRODUCTION);
+  }
+}

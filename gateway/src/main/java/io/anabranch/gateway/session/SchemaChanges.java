@@ -1,0 +1,105 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.control.DdlRequests;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+
+/** Has the catalog run DDL, and follows it through changes of leader. */
+public final class SchemaChanges {
+  private static final int POLL_MILLIS = 250;
+  private static final Duration CALL_TIME = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final Duration NOTICE_GAP = Duration.ofSeconds(2);
+
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final List<NodeId> catalog;
+  private volatile int preferred;
+
+  public SchemaChanges(Transport transport, Scheduler scheduler, List<NodeId> catalog) {
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.catalog = catalog;
+  }
+
+  /** Applies the statements as one change, and returns its notices. */
+  List<String> apply(Session session, List<String> statements) {
+    String id = new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
+    var run =
+        new DdlRequests.RunDdl(
+            id,
+            session.databaseId(),
+            session.user(),
+            statements,
+            session.settings().get(Setting.TIME_ZONE),
+            POLL_MILLIS);
+    long lastNotice = scheduler.nanos();
+    for (boolean begun = false; ; begun = true) {
+      DdlRequests.DdlProgress progress = ask(run, begun);
+      if (progress.finished()) {
+        return progress.notices();
+      }
+      if (session.cancellation().requested()) {
+        ask(new DdlRequests.CancelDdl(id, session.databaseId()), true);
+      } else if (progress.rowsTotal() > 0
+          && scheduler.nanos() - lastNotice > NOTICE_GAP.toNanos()) {
+        lastNotice = scheduler.nanos();
+        session.notice(
+            String.format(
+                Locale.ROOT,
+                "rewritten %,d of %,d rows (%d%%)",
+                progress.rowsCopied(),
+                progress.rowsTotal(),
+                Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal())));
+      }
+    }
+  }
+
+  private <R> R ask(Request<R> request, boolean begun) {
+    long deadline = scheduler.nanos() + PATIENCE.toNanos();
+    boolean mayHaveBegun = begun;
+    for (int node = preferred;
+        scheduler.nanos() - deadline < 0;
+        node = (node + 1) % catalog.size()) {
+      try {
+        R answer =
+            scheduler.await(
+                transport.call(catalog.get(node), Topology.CATALOG_GROUP, request, CALL_TIME));
+        preferred = node;
+        return answer;
+      } catch (SqlException e) {
+        if (e.state() != SqlState.CANNOT_CONNECT_NOW) {
+          throw e;
+        }
+        mayHaveBegun = true;
+      } catch (CallException.Refused e) {
+        throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, e.getMessage());
+      } catch (CallException e) {
+        mayHaveBegun |= e instanceof CallException.OutcomeUnknown;
+      }
+      if ((node + 1) % catalog.size() == preferred) {
+        scheduler.sleep(RETRY_PAUSE);
+      }
+    }
+    throw mayHaveBegun
+        ? new SqlException(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the catalog does not answer, and the schema change may still be applied",
+            null,
+            "Look at the schema once the catalog is back.")
+        : new SqlException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "the catalog does not answer, so the schema was not changed");
+  }
+}

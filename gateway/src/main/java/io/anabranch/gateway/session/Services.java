@@ -1,0 +1,21 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.protocol.client.ClusterClient;
+import java.nio.file.Path;
+
+/**
+ * What all sessions of one gateway share.
+ *
+ * @param scratch a folder for sorts that spill, whose files do not outlive a statement
+ */
+public record Services(
+    Scheduler scheduler,
+    ClusterClient cluster,
+    Databases databases,
+    SchemaChanges schemaChanges,
+    Counters counters,
+    MemoryBudget memory,
+    WriteLatency latency,
+    Path scratch) {}

@@ -1,0 +1,91 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.client.DatabaseClient;
+
+/**
+ * One client's identity, settings and transaction. Only {@link #cancellation} may be used by
+ * another thread.
+ */
+public final class Session {
+  private final Services services;
+  private final int id;
+  private final String user;
+  private final String databaseName;
+  private final DatabaseId databaseId;
+  private final DatabaseClient database;
+  private final MessageWriter client;
+  private final Cancellation cancellation;
+  private final Work work;
+
+  public Session(
+      Services services,
+      int id,
+      String user,
+      String databaseName,
+      Settings settings,
+      MessageWriter client) {
+    this.services = services;
+    this.id = id;
+    this.user = user;
+    this.databaseName = databaseName;
+    this.databaseId = services.databases().resolve(databaseName);
+    this.database = services.cluster().database(databaseId);
+    this.client = client;
+    var shards = database.session();
+    this.cancellation = new Cancellation(shards, services.scheduler());
+    this.work = new Work(this, shards, settings);
+  }
+
+  public Services services() {
+    return services;
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public String user() {
+    return user;
+  }
+
+  public String databaseName() {
+    return databaseName;
+  }
+
+  public DatabaseId databaseId() {
+    return databaseId;
+  }
+
+  public DatabaseClient database() {
+    return database;
+  }
+
+  public Cancellation cancellation() {
+    return cancellation;
+  }
+
+  public Work work() {
+    return work;
+  }
+
+  public Settings settings() {
+    return work.settings();
+  }
+
+  public void warn(SqlException warning) {
+    if (settings().wantsWarnings()) {
+      client.warning(warning);
+    }
+  }
+
+  /** Sends a notice at once, since it may report on work that goes on. */
+  public void notice(String text) {
+    if (settings().wantsNotices()) {
+      client.notice(text);
+      client.flush();
+    }
+  }
+}

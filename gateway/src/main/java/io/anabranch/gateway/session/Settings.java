@@ -1,0 +1,69 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.model.type.TimeZones;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** The values of all settings. It is immutable, so a rollback just takes an earlier one. */
+public final class Settings {
+  public static final Settings INITIAL = new Settings(Map.of());
+
+  private final Map<Setting, String> changed;
+  private final ZoneId zone;
+  private final Duration statementTimeout;
+  private final Duration idleInTransactionTimeout;
+
+  private Settings(Map<Setting, String> changed) {
+    this.changed = changed;
+    this.zone = TimeZones.parse(get(Setting.TIME_ZONE));
+    this.statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
+    this.idleInTransactionTimeout =
+        Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
+  }
+
+  public String get(Setting setting) {
+    String value = changed.get(setting);
+    if (value != null) {
+      return value;
+    }
+    return setting == Setting.TRANSACTION_READ_ONLY
+        ? get(Setting.DEFAULT_TRANSACTION_READ_ONLY)
+        : setting.initial();
+  }
+
+  public Settings with(Setting setting, String value) {
+    Map<Setting, String> copy = new EnumMap<>(Setting.class);
+    copy.putAll(changed);
+    copy.put(setting, setting.accept(value));
+    return new Settings(copy);
+  }
+
+  public ZoneId zone() {
+    return zone;
+  }
+
+  /** Returns zero for no limit. */
+  public Duration statementTimeout() {
+    return statementTimeout;
+  }
+
+  /** Returns zero for no limit. */
+  public Duration idleInTransactionTimeout() {
+    return idleInTransactionTimeout;
+  }
+
+  public boolean readOnly() {
+    return get(Setting.TRANSACTION_READ_ONLY).equals("on");
+  }
+
+  /** Returns whether client_min_messages lets notices through. */
+  public boolean wantsNotices() {
+    return wantsWarnings() && !get(Setting.CLIENT_MIN_MESSAGES).equals("warning");
+  }
+
+  public boolean wantsWarnings() {
+    return !get(Setting.CLIENT_MIN_MESSAGES).equals("error");
+  }
+}

@@ -1,0 +1,322 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Parsed;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a session has done since its last commit: writes on shards, DDL and changes of settings.
+ *
+ * <p>Outside a transaction block, work ends with the query string or at Sync. BEGIN opens a block,
+ * which an error leaves FAILED until it is rolled back, whole or to a savepoint.
+ *
+ * <p>DDL is only collected, and goes to the catalog at commit as one schema switch. A switch and a
+ * commit of rows are two separate atomic steps, so one transaction may hold either, but not both.
+ */
+public final class Work {
+  /** Where the session stands, with the letter that ReadyForQuery gives for it. */
+  public enum Status {
+    IDLE('I'),
+    IN_BLOCK('T'),
+    FAILED('E');
+
+    private final char letter;
+
+    Status(char letter) {
+      this.letter = letter;
+    }
+
+    public char letter() {
+      return letter;
+    }
+  }
+
+  private record Savepoint(
+      String name, int mark, int ddlCount, boolean wroteRows, Settings current, Settings lasting) {}
+
+  private static final int NO_MARK = -1;
+
+  private final Session session;
+  private final io.anabranch.protocol.client.Session shards;
+  private final Settings initial;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final List<Parsed> ddl = new ArrayList<>();
+  private Status status = Status.IDLE;
+  private @Nullable Transaction transaction;
+  private @Nullable Environment environment;
+  private boolean wroteRows;
+  private Settings committed;
+
+  /** What a commit would keep: the current settings without SET LOCAL. */
+  private Settings lasting;
+
+  private Settings current;
+
+  Work(Session session, io.anabranch.protocol.client.Session shards, Settings initial) {
+    this.session = session;
+    this.shards = shards;
+    this.initial = initial;
+    this.committed = initial;
+    this.lasting = initial;
+    this.current = initial;
+  }
+
+  public Status status() {
+    return status;
+  }
+
+  Settings settings() {
+    return current;
+  }
+
+  /** Changes a setting, to its value at connection if none is given. */
+  public void set(Setting setting, @Nullable String value, boolean local) {
+    String chosen = value == null ? initial.get(setting) : value;
+    current = current.with(setting, chosen);
+    if (!local && setting != Setting.TRANSACTION_READ_ONLY) {
+      lasting = lasting.with(setting, chosen);
+    }
+  }
+
+  public void resetSettings() {
+    current = initial;
+    lasting = initial;
+  }
+
+  /** Returns the time zone, and what now() gives until the transaction ends. */
+  public Environment environment() {
+    String zone = current.get(Setting.TIME_ZONE);
+    if (environment == null) {
+      environment = Environment.at(session.services().scheduler().epochMillis(), zone);
+    } else if (!environment.timeZone().equals(zone)) {
+      environment = new Environment(environment.now(), zone);
+    }
+    return environment;
+  }
+
+  /** Returns whether a statement that ran now would be all of its transaction so far. */
+  public boolean isEmpty() {
+    return status == Status.IDLE && transaction == null && ddl.isEmpty();
+  }
+
+  /** Returns the transaction on the shards, beginning it if need be. */
+  public Transaction transaction() {
+    if (transaction == null) {
+      transaction = shards.begin();
+    }
+    return transaction;
+  }
+
+  /** Runs a plan in the transaction if one has begun, and otherwise commits it by itself. */
+  public Result execute(Plan plan, Map<Integer, Arguments> arguments) {
+    return transaction == null
+        ? shards.execute(plan, arguments)
+        : transaction.execute(plan, arguments);
+  }
+
+  public SortedMap<Integer, Long> lastCommit() {
+    return shards.lastCommit();
+  }
+
+  /** Returns a point that {@link #undoTo} can go back to. */
+  public int mark() {
+    return transaction == null ? NO_MARK : transaction.mark();
+  }
+
+  public void undoTo(int mark) {
+    if (mark == NO_MARK) {
+      endTransaction();
+    } else {
+      transaction().rollbackTo(mark);
+    }
+  }
+
+  public void noteWrite() {
+    wroteRows = true;
+  }
+
+  public void requireNoBlock(String command) {
+    if (status != Status.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, command + " cannot run inside a transaction block");
+    }
+  }
+
+  public void requireWritable(String command) {
+    if (current.readOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute " + command + " in a read-only transaction");
+    }
+  }
+
+  /** Refuses a statement on a table while DDL is waiting, whose effect it could not see. */
+  public void requireNoDdl() {
+    if (!ddl.isEmpty()) {
+      throw mixed("reading or writing a table after DDL in the same transaction");
+    }
+  }
+
+  public void addDdl(Parsed statement, boolean alone) {
+    requireWritable(((Ddl) statement.statement()).tag());
+    if (wroteRows) {
+      throw mixed("DDL after writing rows in the same transaction");
+    }
+    ddl.add(statement);
+    if (alone && ddl.size() == 1) {
+      applyDdl().forEach(session::notice);
+    } else {
+      SchemaEditor.checkSoFar(session.database().refreshSchema(), pendingDdl())
+          .forEach(session::notice);
+    }
+  }
+
+  /** Returns the newest schema, as this transaction's DDL will leave it. */
+  public Schema visibleSchema() {
+    Schema schema = session.database().refreshSchema();
+    if (ddl.isEmpty()) {
+      return schema;
+    }
+    var unissuedIds = new AtomicLong(Integer.MAX_VALUE / 8);
+    return SchemaEditor.apply(
+            schema, pendingDdl(), new EditContext(unissuedIds::incrementAndGet, Instant.EPOCH, 0))
+        .change()
+        .applyTo(schema);
+  }
+
+  public void begin() {
+    status = Status.IN_BLOCK;
+  }
+
+  public void commit() {
+    try {
+      if (!ddl.isEmpty()) {
+        applyDdl();
+      }
+      boolean timed = wroteRows && transaction != null;
+      long startNanos = timed ? session.services().scheduler().nanos() : 0;
+      commitRows();
+      if (timed) {
+        session.services().latency().recordSince(startNanos);
+      }
+      committed = lasting;
+    } finally {
+      rollback();
+    }
+  }
+
+  public void rollback() {
+    status = Status.IDLE;
+    savepoints.clear();
+    ddl.clear();
+    wroteRows = false;
+    environment = null;
+    lasting = committed;
+    current = committed;
+    endTransaction();
+  }
+
+  /** Records an error. Locks are given up at once, unless a savepoint may still need them. */
+  public void fail() {
+    boolean inBlock = status != Status.IDLE;
+    if (savepoints.isEmpty()) {
+      rollback();
+    }
+    status = inBlock ? Status.FAILED : Status.IDLE;
+  }
+
+  public void savepoint(String name) {
+    requireBlock("SAVEPOINT");
+    if (savepoints.size() == Limits.NAMED_OBJECTS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction may hold at most " + Limits.NAMED_OBJECTS + " savepoints");
+    }
+    savepoints.add(new Savepoint(name, mark(), ddl.size(), wroteRows, current, lasting));
+  }
+
+  public void release(String name) {
+    requireBlock("RELEASE SAVEPOINT");
+    savepoints.subList(find(name), savepoints.size()).clear();
+  }
+
+  public void rollbackTo(String name) {
+    requireBlock("ROLLBACK TO SAVEPOINT");
+    savepoints.subList(find(name) + 1, savepoints.size()).clear();
+    Savepoint savepoint = savepoints.getLast();
+    undoTo(savepoint.mark());
+    ddl.subList(savepoint.ddlCount(), ddl.size()).clear();
+    wroteRows = savepoint.wroteRows();
+    current = savepoint.current();
+    lasting = savepoint.lasting();
+    status = Status.IN_BLOCK;
+  }
+
+  /** Commits what the shards hold, and leaves the rest of the work open. */
+  public void commitRows() {
+    Transaction ending = transaction;
+    transaction = null;
+    if (ending != null) {
+      ending.commit();
+    }
+  }
+
+  private void endTransaction() {
+    Transaction ending = transaction;
+    transaction = null;
+    if (ending != null) {
+      ending.rollback();
+    }
+  }
+
+  private List<String> applyDdl() {
+    List<String> texts = ddl.stream().map(Parsed::text).toList();
+    ddl.clear();
+    return session.services().schemaChanges().apply(session, texts);
+  }
+
+  private List<Ddl> pendingDdl() {
+    return ddl.stream().map(parsed -> (Ddl) parsed.statement()).toList();
+  }
+
+  private int find(String name) {
+    int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
+    if (index < 0) {
+      throw new SqlException(
+          SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+    }
+    return index;
+  }
+
+  private void requireBlock(String command) {
+    if (status == Status.IDLE) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  private static SqlException mixed(String construct) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        construct + " is not supported",
+        null,
+        "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
+  }
+}

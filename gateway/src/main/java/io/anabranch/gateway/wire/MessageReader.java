@@ -1,0 +1,123 @@
+package io.anabranch.gateway.wire;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MemoryBudget;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+
+/** Cuts a client's bytes into messages. A lost connection is an {@link UncheckedIOException}. */
+public final class MessageReader implements AutoCloseable {
+  private static final int BUFFER_BYTES = 16 * 1024;
+  private static final int STARTUP_BYTES = 10_000;
+
+  private final InputStream input;
+  private final MemoryBudget.Account memory;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int position;
+  private int limit;
+
+  public MessageReader(InputStream input, MemoryBudget memory) {
+    this.input = input;
+    this.memory = memory.open();
+  }
+
+  /** Reads the first packet of a connection, which has no type. */
+  public Message startupPacket() {
+    return body('\0', STARTUP_BYTES);
+  }
+
+  /** Reads a message from a client that has not yet proved who it is. */
+  public Message authenticationMessage() {
+    return body(type(), STARTUP_BYTES);
+  }
+
+  public Message next() {
+    return body(type(), Limits.MESSAGE_BYTES);
+  }
+
+  /** Returns whether the client has sent bytes that no message has used. */
+  public boolean hasBuffered() {
+    return position < limit;
+  }
+
+  /** Returns whether the next message has begun to arrive and is of this type. It never waits. */
+  public boolean nextIs(char type) {
+    return hasBuffered() && buffer[position] == type;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private char type() {
+    memory.releaseAll();
+    fill(1);
+    return (char) (buffer[position++] & 0xff);
+  }
+
+  private Message body(char type, int maxBytes) {
+    fill(4);
+    int length = ByteBuffer.wrap(buffer).getInt(position) - 4;
+    position += 4;
+    if (length < 0) {
+      throw new FatalException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
+    }
+    if (length > maxBytes) {
+      throw new FatalException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a message of " + length + " bytes is over the limit of " + maxBytes + " bytes");
+    }
+    if (length > buffer.length) {
+      return new Message(type, ByteBuffer.wrap(largeBody(length)));
+    }
+    fill(length);
+    position += length;
+    return new Message(type, ByteBuffer.wrap(buffer, position - length, length));
+  }
+
+  private byte[] largeBody(int length) {
+    try {
+      memory.reserve(length, "a large message");
+    } catch (SqlException e) {
+      throw new FatalException(e);
+    }
+    byte[] body = new byte[length];
+    int filled = limit - position;
+    System.arraycopy(buffer, position, body, 0, filled);
+    position = limit;
+    while (filled < length) {
+      filled += read(body, filled);
+    }
+    return body;
+  }
+
+  private void fill(int length) {
+    if (limit - position >= length) {
+      return;
+    }
+    System.arraycopy(buffer, position, buffer, 0, limit - position);
+    limit -= position;
+    position = 0;
+    while (limit < length) {
+      limit += read(buffer, limit);
+    }
+  }
+
+  private int read(byte[] target, int from) {
+    try {
+      int count = input.read(target, from, target.length - from);
+      if (count < 0) {
+        throw new EOFException("the client closed the connection");
+      }
+      return count;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
