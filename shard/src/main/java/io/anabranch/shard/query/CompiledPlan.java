@@ -34,6 +34,7 @@ public final class CompiledPlan {
   private final List<Evaluator> keys;
   private final List<Evaluator> aggregated;
   private final List<Setter> setters;
+  private final boolean assignsShardKey;
 
   /** The expressions of an operation, by the part that they play. */
   private record Parts(
@@ -101,6 +102,8 @@ public final class CompiledPlan {
     this.condition =
         parts.condition() == null ? null : Evaluator.compile(parts.condition(), layout);
     this.output = compile(parts.output(), layout);
+    this.assignsShardKey =
+        parts.assignments().stream().anyMatch(set -> set.column().equals(rules.table().shardKey()));
     this.resultTypes = definition.operation().resultTypes();
     this.keys = compile(parts.keys(), layout);
     this.aggregated = compile(parts.aggregated(), layout);
@@ -114,6 +117,15 @@ public final class CompiledPlan {
 
   public Operation operation() {
     return definition.operation();
+  }
+
+  public boolean assignsShardKey() {
+    return assignsShardKey;
+  }
+
+  /** Returns whether it gives a row, perhaps of no values, for each that it affects. */
+  public boolean returnsRows() {
+    return !output.isEmpty() || operation() instanceof Operation.Select;
   }
 
   /** Returns where the rows come from, for any operation but an insert. */

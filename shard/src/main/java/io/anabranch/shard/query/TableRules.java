@@ -6,6 +6,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.Sharding;
@@ -17,7 +18,6 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -29,17 +29,7 @@ public final class TableRules {
   public record UniqueValue(IndexId index, Bytes value) {
     /** Returns the range of the index's entries that have this value. */
     public KeyRange entries() {
-      byte[] bytes = value.array();
-      int length = bytes.length;
-      while (length > 0 && bytes[length - 1] == (byte) 0xff) {
-        length--;
-      }
-      if (length == 0) {
-        return new KeyRange(value, null);
-      }
-      byte[] end = Arrays.copyOf(bytes, length);
-      end[length - 1]++;
-      return new KeyRange(value, Bytes.wrap(end));
+      return KeyCodec.startingWith(value);
     }
   }
 

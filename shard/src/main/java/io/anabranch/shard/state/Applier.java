@@ -35,38 +35,38 @@ public final class Applier {
   }
 
   /** Returns the trees that this replica must have before it can apply the command. */
-  public Set<TreeId> requires(Command command) {
+  public Set<TreeId> requires(ShardCommand command) {
     return switch (command) {
-      case Command.ForRole forRole -> role.requires(forRole.command());
-      case Command.Swap swap -> switches.requires(swap);
+      case ShardCommand.ForRole forRole -> role.requires(forRole.command());
+      case ShardCommand.Swap swap -> switches.requires(swap);
       default -> Set.of();
     };
   }
 
   /** Returns the position of a commit, the first number of a lease, or else the log index. */
-  public long apply(Store store, Batch batch, long index, Command command) {
+  public long apply(Store store, Batch batch, long index, ShardCommand command) {
     switch (command) {
-      case Command.Commit commit -> {
+      case ShardCommand.Commit commit -> {
         return commit(batch, index, commit);
       }
-      case Command.Lease lease -> {
+      case ShardCommand.Lease lease -> {
         return lease(batch, lease.lease());
       }
-      case Command.Prepare prepare ->
+      case ShardCommand.Prepare prepare ->
           state.prepared().put(batch, prepare.transaction(), prepare.prepared());
-      case Command.Conclude conclude -> conclude(batch, index, conclude);
-      case Command.Forget forget -> forget(batch, forget);
-      case Command.Mark mark -> mark(batch, mark);
-      case Command.Post post -> post(batch, post.notice());
-      case Command.Purge purge -> purge(batch, purge.database());
-      case Command.Digest digest -> digests.note(index, digest.trees(), store);
-      case Command.ForRole forRole -> role.apply(batch, forRole.command());
-      case Command.Switching switching -> switches.apply(batch, switching);
+      case ShardCommand.Conclude conclude -> conclude(batch, index, conclude);
+      case ShardCommand.Forget forget -> forget(batch, forget);
+      case ShardCommand.Mark mark -> mark(batch, mark);
+      case ShardCommand.Post post -> post(batch, post.notice());
+      case ShardCommand.Purge purge -> purge(batch, purge.database());
+      case ShardCommand.Digest digest -> digests.note(index, digest.trees(), store);
+      case ShardCommand.ForRole forRole -> role.apply(batch, forRole.command());
+      case ShardCommand.Switching switching -> switches.apply(batch, switching);
     }
     return index;
   }
 
-  private long commit(Batch batch, long index, Command.Commit commit) {
+  private long commit(Batch batch, long index, ShardCommand.Commit commit) {
     if (role.database(commit.database()) == null && !commit.changes().isEmpty()) {
       return DROPPED;
     }
@@ -87,7 +87,7 @@ public final class Applier {
     return position;
   }
 
-  private void conclude(Batch batch, long index, Command.Conclude conclude) {
+  private void conclude(Batch batch, long index, ShardCommand.Conclude conclude) {
     TransactionId id = conclude.transaction();
     Prepared prepared = state.prepared().get(id);
     if (prepared == null) {
@@ -116,14 +116,14 @@ public final class Applier {
     }
   }
 
-  private void forget(Batch batch, Command.Forget forget) {
+  private void forget(Batch batch, ShardCommand.Forget forget) {
     forget.decisions().forEach(id -> state.decisions().remove(batch, id));
     if (forget.outcomesBeforeEpochMillis() > 0) {
       state.forgetReceipts(batch, forget.outcomesBeforeEpochMillis());
     }
   }
 
-  private void mark(Batch batch, Command.Mark mark) {
+  private void mark(Batch batch, ShardCommand.Mark mark) {
     if (mark.cutId() > state.marker().cutId()) {
       long position = role.mark(batch, mark.cutId(), mark.epochMillis());
       state.setMarker(batch, new ShardState.Marker(mark.cutId(), position, mark.valid()));

@@ -30,7 +30,7 @@ final class SwitchApplier {
     this.role = role;
   }
 
-  Set<TreeId> requires(Command.Swap swap) {
+  Set<TreeId> requires(ShardCommand.Swap swap) {
     Database database = role.database(swap.database());
     return database != null
             && state.switchOf(swap.database()).armedFor(swap.switchId(), swap.attempt())
@@ -38,7 +38,7 @@ final class SwitchApplier {
         : Set.of();
   }
 
-  void apply(Batch batch, Command.Switching command) {
+  void apply(Batch batch, ShardCommand.Switching command) {
     Database database = role.database(command.database());
     if (database == null) {
       return;
@@ -47,12 +47,12 @@ final class SwitchApplier {
     boolean current = present.active() && present.switchId() == command.switchId();
     SwitchRecord next =
         switch (command) {
-          case Command.Begin begin -> begin(batch, present, database, begin);
-          case Command.Cancel cancel -> cancel(batch, present, cancel);
-          case Command.Arm arm -> current ? arm(present, arm) : present;
-          case Command.Decide decide -> current ? decide(present, decide) : present;
-          case Command.Disarm disarm -> current ? disarm(present, disarm) : present;
-          case Command.Swap swap ->
+          case ShardCommand.Begin begin -> begin(batch, present, database, begin);
+          case ShardCommand.Cancel cancel -> cancel(batch, present, cancel);
+          case ShardCommand.Arm arm -> current ? arm(present, arm) : present;
+          case ShardCommand.Decide decide -> current ? decide(present, decide) : present;
+          case ShardCommand.Disarm disarm -> current ? disarm(present, disarm) : present;
+          case ShardCommand.Swap swap ->
               present.armedFor(swap.switchId(), swap.attempt())
                   ? swap(batch, present, swap)
                   : present;
@@ -63,7 +63,7 @@ final class SwitchApplier {
   }
 
   private SwitchRecord begin(
-      Batch batch, SwitchRecord present, Database database, Command.Begin begin) {
+      Batch batch, SwitchRecord present, Database database, ShardCommand.Begin begin) {
     if (present.active()
         || begin.switchId() <= present.switchId()
         || begin.plan().fromVersion() != database.schema().version()) {
@@ -73,12 +73,14 @@ final class SwitchApplier {
     return present.begun(begin.switchId(), begin.plan());
   }
 
-  private static SwitchRecord arm(SwitchRecord present, Command.Arm arm) {
+  private static SwitchRecord arm(SwitchRecord present, ShardCommand.Arm arm) {
     boolean open = arm.attempt() > Math.max(present.attempt(), present.decision().abortedThrough());
-    return present.phase() == Phase.BUILDING && open ? present.armed(arm.attempt()) : present;
+    return present.phase() == Phase.BUILDING && open
+        ? present.armed(arm.attempt(), arm.rows())
+        : present;
   }
 
-  private static SwitchRecord decide(SwitchRecord present, Command.Decide decide) {
+  private static SwitchRecord decide(SwitchRecord present, ShardCommand.Decide decide) {
     Decision decision = present.decision();
     if (decision.committed() != SwitchRecord.NO_ATTEMPT
         || decide.attempt() <= decision.abortedThrough()) {
@@ -94,14 +96,14 @@ final class SwitchApplier {
   }
 
   /** Another attempt's ABORT says nothing of the armed one, which may be the one that committed. */
-  private static SwitchRecord disarm(SwitchRecord present, Command.Disarm disarm) {
+  private static SwitchRecord disarm(SwitchRecord present, ShardCommand.Disarm disarm) {
     boolean armedForOther = present.phase() == Phase.ARMED && present.attempt() != disarm.attempt();
     return armedForOther
         ? present
         : present.disarmed(disarm.attempt(), disarm.longestBlockMicros());
   }
 
-  private SwitchRecord swap(Batch batch, SwitchRecord present, Command.Swap swap) {
+  private SwitchRecord swap(Batch batch, SwitchRecord present, ShardCommand.Swap swap) {
     SwitchPlan plan = Objects.requireNonNull(present.plan());
     for (var entry : List.copyOf(state.prepared().all().entrySet())) {
       if (entry.getValue().database().equals(swap.database())) {
@@ -128,7 +130,7 @@ final class SwitchApplier {
   }
 
   /** Cancelling a switch that has not begun here keeps its late Begin out. */
-  private SwitchRecord cancel(Batch batch, SwitchRecord present, Command.Cancel cancel) {
+  private SwitchRecord cancel(Batch batch, SwitchRecord present, ShardCommand.Cancel cancel) {
     if (!present.active()) {
       return cancel.switchId() > present.switchId()
           ? present.cancelled(cancel.switchId())

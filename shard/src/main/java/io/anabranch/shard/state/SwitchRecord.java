@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan null once the switch has ended
  * @param attempt the armed attempt, or else the highest that has ended here
+ * @param rows how many rows the shadows were built from, once armed
  * @param decision meaningful on the decision shard only
  */
 public record SwitchRecord(
@@ -24,6 +25,7 @@ public record SwitchRecord(
     long attempt,
     Decision decision,
     long longestBlockMicros,
+    long rows,
     History history) {
   public static final long NO_ATTEMPT = -1;
 
@@ -34,6 +36,7 @@ public record SwitchRecord(
           null,
           NO_ATTEMPT,
           Decision.OPEN,
+          0,
           0,
           new History(-1, NO_ATTEMPT, 0, Map.of()));
 
@@ -62,7 +65,7 @@ public record SwitchRecord(
     return Objects.requireNonNull(plan, "the switch has ended").change();
   }
 
-  /** Returns an attempt's decision, once a {@link Command.Decide} for it has been applied. */
+  /** Returns an attempt's decision, once a {@link ShardCommand.Decide} for it has been applied. */
   public Outcome outcome(long id, long anAttempt) {
     boolean committed =
         (switchId == id && decision.committed() == anAttempt)
@@ -71,17 +74,17 @@ public record SwitchRecord(
   }
 
   SwitchRecord begun(long id, SwitchPlan newPlan) {
-    return new SwitchRecord(id, Phase.BUILDING, newPlan, NO_ATTEMPT, Decision.OPEN, 0, history);
+    return new SwitchRecord(id, Phase.BUILDING, newPlan, NO_ATTEMPT, Decision.OPEN, 0, 0, history);
   }
 
-  SwitchRecord armed(long newAttempt) {
+  SwitchRecord armed(long newAttempt, long rowsCopied) {
     return new SwitchRecord(
-        switchId, Phase.ARMED, plan, newAttempt, decision, longestBlockMicros, history);
+        switchId, Phase.ARMED, plan, newAttempt, decision, longestBlockMicros, rowsCopied, history);
   }
 
   SwitchRecord decided(Decision newDecision) {
     return new SwitchRecord(
-        switchId, phase, plan, attempt, newDecision, longestBlockMicros, history);
+        switchId, phase, plan, attempt, newDecision, longestBlockMicros, rows, history);
   }
 
   SwitchRecord disarmed(long ended, long blockMicros) {
@@ -92,6 +95,7 @@ public record SwitchRecord(
         Math.max(attempt, ended),
         decision,
         Math.max(longestBlockMicros, blockMicros),
+        rows,
         history);
   }
 
@@ -103,6 +107,7 @@ public record SwitchRecord(
         attempt,
         decision,
         Math.max(longestBlockMicros, blockMicros),
+        rows,
         newHistory);
   }
 
@@ -114,6 +119,7 @@ public record SwitchRecord(
         NO_ATTEMPT,
         Decision.OPEN,
         id == switchId ? longestBlockMicros : 0,
+        0,
         history);
   }
 }

@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The digests that this replica noted at the last few {@link Command.Digest} entries. */
+/** The digests that this replica noted at the last few {@link ShardCommand.Digest} entries. */
 public final class TreeDigests {
   private static final int KEPT = 64;
 

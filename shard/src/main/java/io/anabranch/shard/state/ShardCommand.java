@@ -14,12 +14,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's replicated log. Times are the leader's, so that replicas agree on them. */
-public sealed interface Command {
+public sealed interface ShardCommand {
   /** A step of a transaction. It never changes a schema, so many may share a batch. */
-  sealed interface Transactional extends Command {}
+  sealed interface Transactional extends ShardCommand {}
 
   /** A step of a schema switch. */
-  sealed interface Switching extends Command {
+  sealed interface Switching extends ShardCommand {
     DatabaseId database();
 
     long switchId();
@@ -52,29 +52,29 @@ public sealed interface Command {
       implements Transactional {}
 
   /** Logs a cut's marker, unless a later cut's is logged. */
-  record Mark(long cutId, boolean valid, long epochMillis) implements Command {}
+  record Mark(long cutId, boolean valid, long epochMillis) implements ShardCommand {}
 
   /** Advances a counter. */
-  record Lease(ShardRequests.Lease lease) implements Command {}
+  record Lease(ShardRequests.Lease lease) implements ShardCommand {}
 
   /** Replaces the notice with a later one. */
-  record Post(Notice notice) implements Command {}
+  record Post(Notice notice) implements ShardCommand {}
 
   /** Deletes what is kept for a database that its role has dropped. */
-  record Purge(DatabaseId database) implements Command {}
+  record Purge(DatabaseId database) implements ShardCommand {}
 
   /** Has each replica note its trees' digests at this place in the log. */
-  record Digest(List<TreeId> trees) implements Command {}
+  record Digest(List<TreeId> trees) implements ShardCommand {}
 
   /** A command of the role's own. */
-  record ForRole(Bytes command) implements Command {}
+  record ForRole(Bytes command) implements ShardCommand {}
 
   /** Starts the shadows. */
   record Begin(DatabaseId database, long switchId, SwitchPlan plan, long epochMillis)
       implements Switching {}
 
   /** This shard's vote: from here on it can always swap. */
-  record Arm(DatabaseId database, long switchId, long attempt) implements Switching {}
+  record Arm(DatabaseId database, long switchId, long attempt, long rows) implements Switching {}
 
   /** Fills an attempt's decision record, if it is empty. */
   record Decide(DatabaseId database, long switchId, long attempt, Outcome proposed)

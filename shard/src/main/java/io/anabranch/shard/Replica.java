@@ -1,0 +1,280 @@
+package io.anabranch.shard;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.raft.RaftConfig;
+import io.anabranch.raft.RaftException;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftOpener;
+import io.anabranch.shard.leader.Leader;
+import io.anabranch.shard.leader.LocalShard;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.state.Applier;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica's parts, as its role and its leader reach them. */
+final class Replica implements ShardHost, LocalShard {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  private final ShardConfig config;
+  private final Transport transport;
+  private final Scheduler scheduler;
+  private final Loop loop;
+  private final Router router;
+  private final List<NodeId> peers;
+  private final ShardState state = new ShardState();
+  private final TreeDigests digests = new TreeDigests();
+  private final ShardMachine machine;
+  private volatile Store store;
+  private volatile @Nullable RaftGroup<Long> raft;
+  private volatile @Nullable Leader leader;
+  private @Nullable ShardRole role;
+  private @Nullable Applier applier;
+
+  Replica(
+      ShardConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Loop loop,
+      StoreFolders folders) {
+    this.config = config;
+    this.transport = transport;
+    this.scheduler = scheduler;
+    this.loop = loop;
+    this.router = new Router(transport, scheduler, config.replicas());
+    this.peers =
+        config.replicas().get(config.shard()).stream()
+            .filter(member -> !member.equals(transport.self()))
+            .toList();
+    this.store = folders.open();
+    this.machine = new ShardMachine(this, folders);
+  }
+
+  /** Runs on the loop, so that nothing else meets a replica that is half made. */
+  void start(Function<ShardHost, ShardRole> roles, RaftOpener opener) {
+    role = roles.apply(this);
+    applier = new Applier(state, role, digests);
+    load();
+    var raftConfig =
+        new RaftConfig(
+            config.folder().resolve("raft"),
+            config.shard(),
+            transport.self(),
+            config.replicas().get(config.shard()),
+            config.preferredLeader(),
+            config.tuning());
+    raft = opener.open(raftConfig, transport, scheduler, loop, machine);
+  }
+
+  void load() {
+    store.onProgress(this::treesChanged);
+    state.load(store);
+    role().load();
+  }
+
+  /** Returns the store that was replaced. */
+  Store replaceStore(Store installed) {
+    Store old = store;
+    store = installed;
+    load();
+    return old;
+  }
+
+  void startLeading(long term) {
+    leader = new Leader(term, this);
+    role().startLeading();
+  }
+
+  void stopLeading() {
+    Leader ending = leader;
+    if (ending != null) {
+      leader = null;
+      ending.stop();
+      role().stopLeading();
+    }
+  }
+
+  void treesChanged() {
+    machine.retry();
+    Leader present = leader;
+    if (present != null) {
+      present.treesChanged();
+    }
+  }
+
+  @Nullable Leader leader() {
+    return leader;
+  }
+
+  Applier applier() {
+    return Objects.requireNonNull(applier);
+  }
+
+  @Override
+  public int shard() {
+    return config.shard();
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public Path folder() {
+    return config.folder().resolve("role");
+  }
+
+  @Override
+  public ShardRole role() {
+    return Objects.requireNonNull(role);
+  }
+
+  @Override
+  public ShardState state() {
+    return state;
+  }
+
+  @Override
+  public TreeDigests digests() {
+    return digests;
+  }
+
+  @Override
+  public RaftGroup<Long> raft() {
+    return Objects.requireNonNull(raft);
+  }
+
+  @Override
+  public Router router() {
+    return router;
+  }
+
+  @Override
+  public List<NodeId> peers() {
+    return peers;
+  }
+
+  @Override
+  public Transport transport() {
+    return transport;
+  }
+
+  @Override
+  public void proposing(Bytes encoded, ShardCommand command) {
+    machine.proposing(encoded, command);
+  }
+
+  @Override
+  public SqlException report(Throwable failure) {
+    Throwable cause = Futures.cause(failure);
+    if (cause instanceof SqlException error) {
+      return error;
+    }
+    LOG.error("Shard {} failed", shard(), cause);
+    if (!(cause instanceof StoreException fault)) {
+      return new SqlException(
+          SqlState.INTERNAL_ERROR, "internal error on shard " + shard() + ": " + cause);
+    }
+    SqlState sqlState =
+        switch (fault.kind()) {
+          case DAMAGED -> {
+            refetch("its store is damaged");
+            yield SqlState.DATA_CORRUPTED;
+          }
+          case DISK_FULL -> SqlState.DISK_FULL;
+          case INPUT_OUTPUT -> SqlState.IO_ERROR;
+        };
+    return new SqlException(
+        sqlState, "the disk of shard " + shard() + " failed: " + fault.getMessage());
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(Bytes command) {
+    return asLeader(present -> present.term().propose(new ShardCommand.ForRole(command)));
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return asLeader(present -> present.term().confirm());
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees) {
+    return asLeader(present -> present.awaitTrees(trees));
+  }
+
+  @Override
+  public boolean switching() {
+    Leader present = leader;
+    return present != null
+        ? present.switching()
+        : state.switches().all().values().stream()
+            .anyMatch(record -> record.phase() == SwitchRequests.Phase.ARMED);
+  }
+
+  @Override
+  public void retryApply() {
+    machine.retry();
+  }
+
+  @Override
+  public void refetch(String reason) {
+    raft().refetch(reason);
+  }
+
+  private CompletableFuture<Void> asLeader(Function<Leader, CompletableFuture<?>> work) {
+    Leader present = leader;
+    if (present == null) {
+      return CompletableFuture.failedFuture(new CallException.NotLeader(raft().status().leader()));
+    }
+    CompletableFuture<?> working = work.apply(present);
+    var result = new CompletableFuture<Void>();
+    working.whenComplete((_, failure) -> {
+      if (failure == null) {
+        result.complete(null);
+      } else if (Futures.cause(failure) instanceof RaftException refusal
+          && refusal.surelyNotCommitted()) {
+        result.completeExceptionally(new CallException.NotLeader(raft().status().leader()));
+      } else {
+        result.completeExceptionally(
+            new CallException.OutcomeUnknown("the replica stopped leading"));
+      }
+    });
+    return result;
+  }
+}

@@ -1,0 +1,173 @@
+package io.anabranch.shard;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.Wire;
+import io.anabranch.raft.StateMachine;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardCommand.Transactional;
+import io.anabranch.shard.state.Trees;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies a shard's log to its store, in as few batches as it can, and takes and installs copies.
+ */
+final class ShardMachine implements StateMachine<Long> {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
+  private static final Duration DISK_RETRY = Duration.ofSeconds(1);
+
+  private record Proposal(Bytes encoded, ShardCommand command) {}
+
+  private final Replica replica;
+  private final StoreFolders folders;
+  private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private boolean stalled;
+
+  ShardMachine(Replica replica, StoreFolders folders) {
+    this.replica = replica;
+    this.folders = folders;
+  }
+
+  void proposing(Bytes encoded, ShardCommand command) {
+    proposals.add(new Proposal(encoded, command));
+  }
+
+  /** Looks again at a command that was waiting for trees. */
+  void retry() {
+    if (stalled) {
+      stalled = false;
+      replica.raft().resume();
+    }
+  }
+
+  @Override
+  public long appliedIndex() {
+    return replica.store().appliedIndex();
+  }
+
+  @Override
+  public List<Long> apply(List<Command> commands) {
+    var results = new ArrayList<Long>(commands.size());
+    try {
+      applyWhileAble(commands, results);
+    } catch (StoreException e) {
+      // What the failed batch did in memory must go with it.
+      replica.load();
+      replica.report(e);
+      replica.loop().schedule(DISK_RETRY, () -> replica.raft().resume());
+      results
+          .subList(
+              (int) commands.stream().filter(command -> command.index() <= appliedIndex()).count(),
+              results.size())
+          .clear();
+    }
+    if (!results.isEmpty()) {
+      replica.role().applied();
+    }
+    return results;
+  }
+
+  private void applyWhileAble(List<Command> commands, List<Long> results) {
+    Store store = replica.store();
+    Batch shared = null;
+    long lastIndex = 0;
+    for (Command logged : commands) {
+      ShardCommand command = decode(logged.data());
+      if (command instanceof Transactional) {
+        shared = shared == null ? store.batch() : shared;
+        results.add(replica.applier().apply(store, shared, logged.index(), command));
+        lastIndex = logged.index();
+        continue;
+      }
+      if (shared != null) {
+        shared.commit(lastIndex);
+        shared = null;
+      }
+      if (!hasTrees(replica.applier().requires(command))) {
+        return;
+      }
+      Batch own = store.batch();
+      results.add(replica.applier().apply(store, own, logged.index(), command));
+      own.commit(logged.index());
+      replica.treesChanged();
+    }
+    if (shared != null) {
+      shared.commit(lastIndex);
+    }
+  }
+
+  private boolean hasTrees(Set<TreeId> trees) {
+    stalled = !Trees.ready(replica.store(), trees);
+    if (stalled) {
+      LOG.debug("Shard {} waits for trees {}", replica.shard(), trees);
+      Trees.failure(replica.store(), trees).ifPresent(replica::refetch);
+    }
+    return !stalled;
+  }
+
+  private ShardCommand decode(Bytes data) {
+    Proposal own = proposals.peek();
+    if (own != null && own.encoded().equals(data)) {
+      return proposals.remove().command();
+    }
+    return Wire.decode(ShardCommand.class, data);
+  }
+
+  @Override
+  public void startLeading(long term) {
+    replica.startLeading(term);
+  }
+
+  @Override
+  public void stopLeading() {
+    replica.stopLeading();
+    proposals.clear();
+  }
+
+  @Override
+  public long durableIndex() {
+    return replica.store().durableIndex();
+  }
+
+  @Override
+  public void flush() {
+    replica.store().flush();
+  }
+
+  @Override
+  public long checkpoint(Path folder) {
+    return replica.store().checkpoint(folder);
+  }
+
+  @Override
+  public CompletableFuture<Void> install(Path folder) {
+    Scheduler scheduler = replica.scheduler();
+    return scheduler
+        .offload(() -> folders.adopt(folder))
+        .thenApplyAsync(replica::replaceStore, replica.loop())
+        .thenCompose(old ->
+            scheduler.offload(() -> {
+              old.abandon();
+              folders.deleteOld();
+              return old;
+            }))
+        .thenRunAsync(
+            () ->
+                LOG.info(
+                    "Shard {} installed a snapshot at index {}", replica.shard(), appliedIndex()),
+            replica.loop());
+  }
+}

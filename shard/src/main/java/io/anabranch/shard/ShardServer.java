@@ -1,0 +1,150 @@
+package io.anabranch.shard;
+
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.raft.Raft;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftOpener;
+import io.anabranch.raft.RaftStatus;
+import io.anabranch.shard.leader.LeaderEndpoints;
+import io.anabranch.shard.leader.PeerRequests;
+import io.anabranch.shard.leader.PeerRequests.Possession;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.state.Trees;
+import io.anabranch.store.Storage;
+import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** One replica of one shard, in either cluster: a Raft group over a store, with a role. */
+public final class ShardServer implements AutoCloseable {
+  private final Replica replica;
+  private final List<Transport.Registration> registrations = new ArrayList<>();
+
+  private ShardServer(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Opens the replica's folder and joins its group. The role is made on the loop. Blocks. */
+  public static ShardServer start(
+      ShardConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Storage storage,
+      Function<ShardHost, ShardRole> roles) {
+    return start(config, transport, scheduler, storage, roles, Raft::open);
+  }
+
+  /** Starts a replica whose Raft group is opened in another way, such as on a simulated disk. */
+  public static ShardServer start(
+      ShardConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Storage storage,
+      Function<ShardHost, ShardRole> roles,
+      RaftOpener opener) {
+    Loop loop = scheduler.loop("shard-" + config.shard());
+    var replica =
+        new Replica(
+            config, transport, scheduler, loop, new StoreFolders(config.folder(), storage, loop));
+    scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
+    var server = new ShardServer(replica);
+    server.serveAsReplica(transport, Set.of(config.kind()));
+    server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), replica::leader));
+    return server;
+  }
+
+  public int shard() {
+    return replica.shard();
+  }
+
+  public RaftStatus status() {
+    return replica.raft().status();
+  }
+
+  public RaftGroup<?> raft() {
+    return replica.raft();
+  }
+
+  /** Hands over if leading, and stops. Blocks. */
+  @Override
+  public void close() {
+    replica.raft().close();
+    registrations.forEach(Transport.Registration::close);
+    replica
+        .scheduler()
+        .await(
+            CompletableFuture.runAsync(
+                () -> {
+                  replica.stopLeading();
+                  replica.role().close();
+                },
+                replica.loop()));
+    replica.loop().close();
+    replica.store().close();
+  }
+
+  private void serveAsReplica(Transport transport, Set<NodeKind> peers) {
+    int group = replica.shard();
+    Loop loop = replica.loop();
+    registrations.add(
+        transport.serve(
+            group,
+            ShardRequests.Locate.class,
+            NodeKind.ANY,
+            (_, _) -> {
+              RaftStatus status = status();
+              return CompletableFuture.completedFuture(
+                  new ShardRequests.Standing(
+                      replica.leader() != null && status.role() == RaftStatus.Role.LEADER,
+                      status.term()));
+            }));
+    registrations.add(
+        transport.serve(
+            group,
+            PeerRequests.HasTrees.class,
+            peers,
+            (_, request) ->
+                CompletableFuture.supplyAsync(() -> possession(request.trees()), loop)));
+    registrations.add(
+        transport.serve(
+            group,
+            PeerRequests.ReadDigests.class,
+            peers,
+            (_, request) ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        new PeerRequests.Digests(
+                            replica.store().appliedIndex() >= request.logIndex(),
+                            replica.digests().at(request.logIndex())),
+                    loop)));
+    registrations.add(
+        transport.receive(
+            group,
+            PeerRequests.Discard.class,
+            peers,
+            (_, discard) -> replica.refetch(discard.reason())));
+    registrations.add(
+        transport.receive(
+            group,
+            PeerRequests.Pressure.class,
+            peers,
+            (_, pressure) -> loop.execute(() -> replica.store().reportPressure(pressure.ratio()))));
+  }
+
+  private Possession possession(List<TreeId> trees) {
+    if (Trees.ready(replica.store(), trees)) {
+      return Possession.READY;
+    }
+    return Trees.failure(replica.store(), trees).isPresent()
+        ? Possession.FAILED
+        : Possession.BUILDING;
+  }
+}

@@ -1,0 +1,100 @@
+package io.anabranch.shard;
+
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Loop;
+import io.anabranch.store.Storage;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The folders of a replica's store. A snapshot becomes the next numbered folder in one rename, and
+ * the highest number is the store, so a crash leaves the old store or the new one.
+ */
+final class StoreFolders {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreFolders.class);
+  private static final String PREFIX = "store-";
+
+  private final Path parent;
+  private final Storage storage;
+  private final Loop loop;
+
+  StoreFolders(Path parent, Storage storage, Loop loop) {
+    this.parent = parent;
+    this.storage = storage;
+    this.loop = loop;
+  }
+
+  /** Opens the store. One that is damaged is set aside, and the leader will send another. */
+  Store open() {
+    try {
+      DurableFiles.createFolder(parent);
+      deleteOld();
+      Path folder = folder(newest());
+      try {
+        return storage.open(folder, loop);
+      } catch (StoreException e) {
+        if (e.kind() != StoreException.Kind.DAMAGED) {
+          throw e;
+        }
+        Path aside = parent.resolve("damaged-store");
+        LOG.error("{} is damaged, and is moved to {}", folder, aside, e);
+        DurableFiles.delete(aside);
+        DurableFiles.move(folder, aside);
+        return storage.open(folder, loop);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes a snapshot the store, and opens it. */
+  Store adopt(Path snapshot) {
+    try {
+      Path folder = folder(newest() + 1);
+      DurableFiles.move(snapshot, folder);
+      return storage.open(folder, loop);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes every store but the newest. They must be closed. */
+  void deleteOld() {
+    try {
+      long newest = newest();
+      for (long number : numbers()) {
+        if (number < newest) {
+          DurableFiles.delete(folder(number));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private long newest() throws IOException {
+    return numbers().stream().max(Long::compare).orElse(1L);
+  }
+
+  private List<Long> numbers() throws IOException {
+    try (Stream<Path> children = Files.list(parent)) {
+      return children
+          .map(child -> child.getFileName().toString())
+          .filter(name -> name.matches(PREFIX + "\\d+"))
+          .map(name -> Long.parseLong(name.substring(PREFIX.length())))
+          .toList();
+    }
+  }
+
+  private Path folder(long number) {
+    return parent.resolve(PREFIX + number);
+  }
+}

@@ -1,0 +1,74 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.query.Scan;
+import io.anabranch.store.Snapshot;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A scan of one snapshot, driven from the loop and run off it. */
+final class BackgroundScan {
+  private final ScanQueue queue;
+  private final DatabaseId database;
+  private final Snapshot snapshot;
+  private final Scan scan;
+  private final Consumer<BackgroundScan> onClose;
+  private boolean more = true;
+  private boolean running;
+  private boolean closed;
+
+  BackgroundScan(
+      ScanQueue queue,
+      DatabaseId database,
+      Snapshot snapshot,
+      Scan scan,
+      Consumer<BackgroundScan> onClose) {
+    this.queue = queue;
+    this.database = database;
+    this.snapshot = snapshot;
+    this.scan = scan;
+    this.onClose = onClose;
+  }
+
+  DatabaseId database() {
+    return database;
+  }
+
+  boolean hasMore() {
+    return more;
+  }
+
+  /** Runs the next slice. The scan closes by itself after the last, or a failure. */
+  CompletableFuture<Scan.Slice> next() {
+    if (closed) {
+      return CompletableFuture.failedFuture(Transactions.lost());
+    }
+    running = true;
+    return queue
+        .run(database, scan::next)
+        .whenComplete((slice, failure) -> {
+          running = false;
+          more = failure != null || slice.more();
+          if (closed) {
+            free();
+          } else if (failure != null || !more) {
+            close();
+          }
+        });
+  }
+
+  void close() {
+    if (!closed) {
+      closed = true;
+      onClose.accept(this);
+      if (!running) {
+        free();
+      }
+    }
+  }
+
+  private void free() {
+    scan.close();
+    snapshot.close();
+  }
+}

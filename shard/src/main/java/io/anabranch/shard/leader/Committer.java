@@ -1,0 +1,186 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.shard.leader.ShardTransaction.Stage;
+import io.anabranch.shard.state.Applier;
+import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.ShardCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Puts transactions into the log, once nothing stands in their way. */
+final class Committer {
+  /** Past this, commits wait for the log to catch up. */
+  private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
+
+  /** The room that is kept for the log, for compaction, and for deleting. */
+  private static final long RESERVED_DISK_BYTES = 256 << 20;
+
+  private static final int DISK_CHECK_TICKS = 5;
+
+  /** A larger commit is no hot row's, and says nothing of the latency that others see. */
+  private static final int SMALL_COMMIT_ROWS = 64;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Gates gates;
+  private final Cuts cuts;
+  private final PressureMeter pressure;
+  private long freeDiskBytes;
+  private long ticks;
+
+  Committer(Term term, Transactions transactions, Gates gates, Cuts cuts, PressureMeter pressure) {
+    this.term = term;
+    this.transactions = transactions;
+    this.gates = gates;
+    this.cuts = cuts;
+    this.pressure = pressure;
+    this.freeDiskBytes = term.shard().store().freeDiskBytes();
+  }
+
+  /**
+   * Commits, which decides the same for the other shards, and ends the transaction. If it fails
+   * with a {@link SqlException} it logged nothing that commits.
+   */
+  CompletableFuture<Long> commit(
+      ShardTransaction transaction, @Nullable Reply reply, List<Integer> others) {
+    return whenAdmitted(
+        transaction,
+        !others.isEmpty(),
+        changes -> {
+          long startNanos = term.nanos();
+          CompletableFuture<Long> applied =
+              term.propose(
+                  new ShardCommand.Commit(
+                      transaction.id,
+                      transaction.database,
+                      changes,
+                      reply,
+                      others,
+                      term.epochMillis()));
+          boolean small = changes.size() <= SMALL_COMMIT_ROWS;
+          List<LockKey> passedOn = small ? passOnRows(transaction, changes) : List.of();
+          return applied.thenApply(position -> {
+            passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
+            transactions.end(transaction);
+            if (small) {
+              pressure.record(term.nanos() - startNanos);
+            }
+            if (position == Applier.DROPPED) {
+              throw Term.missingDatabase();
+            }
+            return position;
+          });
+        });
+  }
+
+  CompletableFuture<Long> prepare(ShardTransaction transaction, int decider) {
+    return whenAdmitted(
+        transaction,
+        false,
+        changes -> {
+          List<LockKey> otherLocks =
+              transaction.locks.stream()
+                  .map(ShardTransaction.Held::key)
+                  .filter(key ->
+                      key.kind() == LockKey.Kind.ADVISORY
+                          || (key.kind() == LockKey.Kind.ROW
+                              && transaction.writes.find(new TableId(key.object()), key.value())
+                                  == null))
+                  .toList();
+          transactions.notePrepared(transaction);
+          return term.propose(
+              new ShardCommand.Prepare(
+                  transaction.id,
+                  new Prepared(transaction.database, decider, changes, otherLocks)));
+        });
+  }
+
+  void tick() {
+    if (++ticks % DISK_CHECK_TICKS == 0) {
+      freeDiskBytes = term.shard().store().freeDiskBytes();
+    }
+  }
+
+  /** Any wait starts the checks over, since the log must take what was checked in the same task. */
+  private CompletableFuture<Long> whenAdmitted(
+      ShardTransaction transaction,
+      boolean decides,
+      Function<List<RowChange>, CompletableFuture<Long>> log) {
+    if (transaction.stage == Stage.ENDED) {
+      return CompletableFuture.failedFuture(Transactions.lost());
+    }
+    transaction.stage = Stage.COMMITTING;
+    List<RowChange> changes = List.of();
+    CompletableFuture<Void> obstacle;
+    try {
+      obstacle = obstacle(transaction, decides);
+      if (obstacle == null) {
+        changes = transaction.writes.changes();
+        requireRoom(transaction, changes);
+        obstacle = gates.obstacle(transaction, changes);
+      }
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(term.shard().report(e));
+    }
+    if (obstacle != null) {
+      return obstacle.thenCompose(_ -> whenAdmitted(transaction, decides, log));
+    }
+    transaction.stage = Stage.LOGGED;
+    return log.apply(changes);
+  }
+
+  private @Nullable CompletableFuture<Void> obstacle(
+      ShardTransaction transaction, boolean decides) {
+    transaction.requireAlive();
+    term.database(transaction.database);
+    CompletableFuture<Void> translating = Retranslation.ifNeeded(term, transactions, transaction);
+    if (translating != null) {
+      return translating;
+    }
+    if (term.bytesInFlight() > MAX_BYTES_IN_FLIGHT) {
+      return term.settled();
+    }
+    return decides ? cuts.hold() : null;
+  }
+
+  private void requireRoom(ShardTransaction transaction, List<RowChange> changes) {
+    long bytes = transaction.writes.bytes();
+    long reserve =
+        changes.stream().allMatch(change -> change.after() == null)
+            ? RESERVED_DISK_BYTES / 2
+            : RESERVED_DISK_BYTES;
+    if (!changes.isEmpty() && freeDiskBytes - bytes < reserve) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "the disk of shard " + term.shard().shard() + " is nearly full",
+          (freeDiskBytes >> 20) + " MB are free.",
+          "Free some disk on the shard's nodes. Reads still work.");
+    }
+    if (changes.stream().anyMatch(change -> change.after() != null)) {
+      term.shard().role().admit(transaction.database, bytes);
+    }
+  }
+
+  /**
+   * Unique values stay locked until the commit is applied, because only then do indexes show it.
+   */
+  private List<LockKey> passOnRows(ShardTransaction transaction, List<RowChange> changes) {
+    var rows = new ArrayList<LockKey>(changes.size());
+    for (RowChange change : changes) {
+      LockKey row = LockKey.row(transaction.database, change.table(), change.key());
+      transactions.unapplied().add(transaction, row, change);
+      rows.add(row);
+    }
+    transactions.locks().release(transaction, held -> rows.contains(held.key()));
+    return rows;
+  }
+}

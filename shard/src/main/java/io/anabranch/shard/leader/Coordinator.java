@@ -1,0 +1,211 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.Commit;
+import io.anabranch.protocol.sql.StatementRequests.Committed;
+import io.anabranch.protocol.sql.StatementRequests.Participant;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.leader.PeerRequests.Conclude;
+import io.anabranch.shard.leader.PeerRequests.Verdict;
+import io.anabranch.shard.state.Receipt;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The deciding side of a commit: it has the others prepare, logs the decision together with its own
+ * writes, and tells the others until all have applied it.
+ *
+ * <p>An abort needs no record. Only a transaction in this term's memory can be decided, so one that
+ * is neither there nor in the log can never commit.
+ */
+final class Coordinator {
+  private static final Duration PREPARE_PATIENCE = Duration.ofSeconds(10);
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Committer committer;
+  private final Cuts cuts;
+  private final Map<TransactionId, CompletableFuture<SortedMap<Integer, Long>>> concluding =
+      new HashMap<>();
+  private final Set<TransactionId> concluded = new LinkedHashSet<>();
+  private boolean forgetting;
+
+  Coordinator(Term term, Transactions transactions, Committer committer, Cuts cuts) {
+    this.term = term;
+    this.transactions = transactions;
+    this.committer = committer;
+    this.cuts = cuts;
+  }
+
+  CompletableFuture<Committed> commit(Commit request) {
+    cuts.observe(request.seen().cutId());
+    TransactionId id = request.step().transaction();
+    ShardTransaction known = transactions.find(id);
+    if (known != null && known.committed != null) {
+      return known.committed;
+    }
+    Receipt receipt = term.state().receiptOf(id);
+    if (receipt != null) {
+      return acknowledge(id, receipt.position(), receipt.others());
+    }
+    if (known == null
+        && request.repeated()
+        && term.state().mayHaveForgotten(id, request.seen().logIndex())) {
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "it is no longer known whether the transaction committed");
+    }
+    ShardTransaction transaction = transactions.enter(request.step());
+    transaction.stage = ShardTransaction.Stage.COMMITTING;
+    transaction.committed = decide(transaction, request.others());
+    return transaction.committed;
+  }
+
+  CompletableFuture<Verdict> inquire(PeerRequests.Inquire inquiry) {
+    return term.confirm()
+        .thenApply(_ -> {
+          ShardTransaction transaction = transactions.find(inquiry.transaction());
+          boolean alive =
+              (transaction != null && transaction.committed != null)
+                  || term.state().decisions().get(inquiry.transaction()) != null;
+          return alive ? Verdict.WAIT : Verdict.ABORTED;
+        });
+  }
+
+  /** Completes once every decision that is logged here has been applied on all its shards. */
+  CompletableFuture<Void> drain() {
+    return term.settled()
+        .thenCompose(_ ->
+            CompletableFuture.allOf(
+                unconcluded().stream()
+                    .map(entry -> conclude(entry.getKey(), entry.getValue().others()))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** Takes up decisions that an earlier leader, or an unreachable shard, left unfinished. */
+  void tick() {
+    unconcluded().forEach(entry -> conclude(entry.getKey(), entry.getValue().others()));
+    if (!concluded.isEmpty() && !forgetting) {
+      List<TransactionId> done = List.copyOf(concluded);
+      forgetting = true;
+      term.propose(new ShardCommand.Forget(done, 0))
+          .thenRun(() -> {
+            done.forEach(concluded::remove);
+            forgetting = false;
+          });
+    }
+  }
+
+  private List<Map.Entry<TransactionId, ShardState.Decision>> unconcluded() {
+    return term.state().decisions().all().entrySet().stream()
+        .filter(entry -> !concluded.contains(entry.getKey()))
+        .toList();
+  }
+
+  private CompletableFuture<Committed> decide(
+      ShardTransaction transaction, List<Participant> participants) {
+    List<Integer> others = participants.stream().map(Participant::shard).toList();
+    return prepare(participants)
+        .thenCompose(_ -> committer.commit(transaction, null, others))
+        .whenComplete((_, failure) -> {
+          if (failure != null && Futures.cause(failure) instanceof SqlException) {
+            transactions.end(transaction);
+            others.forEach(
+                shard -> term.shard().router().call(shard, new Conclude(transaction.id, false, 0)));
+          }
+        })
+        .thenCompose(position -> {
+          if (!others.isEmpty()) {
+            Failpoints.reach("commit.decided");
+          }
+          return acknowledge(transaction.id, position, others);
+        });
+  }
+
+  private CompletableFuture<Void> prepare(List<Participant> participants) {
+    if (participants.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var outcome = new CompletableFuture<Void>();
+    CompletableFuture<?>[] promises =
+        participants.stream()
+            .map(participant ->
+                term.call(
+                        participant.shard(),
+                        new PeerRequests.Prepare(participant.step(), term.shard().shard()),
+                        PREPARE_PATIENCE)
+                    .whenComplete((_, failure) -> {
+                      if (failure != null) {
+                        outcome.completeExceptionally(
+                            failure instanceof SqlException ? failure : Transactions.lost());
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(promises)
+        .thenRun(() -> {
+          Failpoints.reach("commit.deciding");
+          outcome.complete(null);
+        });
+    return outcome;
+  }
+
+  private CompletableFuture<Committed> acknowledge(
+      TransactionId id, long position, List<Integer> others) {
+    return conclude(id, others)
+        .thenApply(elsewhere -> {
+          var positions = new TreeMap<>(elsewhere);
+          positions.put(term.shard().shard(), position);
+          positions.values().removeIf(value -> value == StatementRequests.NO_POSITION);
+          return new Committed(positions, cuts.seen());
+        });
+  }
+
+  private CompletableFuture<SortedMap<Integer, Long>> conclude(
+      TransactionId id, List<Integer> others) {
+    if (others.isEmpty()) {
+      return CompletableFuture.completedFuture(Collections.emptySortedMap());
+    }
+    return concluding.computeIfAbsent(
+        id,
+        _ -> {
+          var positions = new TreeMap<Integer, Long>();
+          var request = new Conclude(id, true, cuts.seen().cutId());
+          CompletableFuture<?>[] calls =
+              others.stream()
+                  .map(shard ->
+                      term.call(shard, request, Router.PATIENCE)
+                          .thenAccept(
+                              (Position position) -> positions.put(shard, position.value())))
+                  .toArray(CompletableFuture<?>[]::new);
+          return CompletableFuture.allOf(calls)
+              .handle((_, failure) -> {
+                concluding.remove(id);
+                if (failure != null) {
+                  throw new CallException.OutcomeUnknown(
+                      "a participant has not applied the commit yet: "
+                          + Futures.cause(failure).getMessage());
+                }
+                Failpoints.reach("commit.concluded");
+                concluded.add(id);
+                return positions;
+              });
+        });
+  }
+}

@@ -1,0 +1,176 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.CallException;
+import io.anabranch.raft.RaftException;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState;
+import io.anabranch.store.TreeId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** All that a replica does only while it leads, put together for one term. */
+public final class Leader {
+  /** How long a gateway may go on retrying a commit and still learn its outcome. */
+  private static final Duration RECEIPT_LIFE = Duration.ofMinutes(10);
+
+  private static final int CLEANING_TICKS = 600;
+  private static final int PURGE_TICKS = 10;
+
+  final Term term;
+  final Transactions transactions;
+  final Gates gates;
+  final Cuts cuts;
+  final Queries queries;
+  final Statements statements;
+  final Coordinator coordinator;
+  final Participation participation;
+  final Deadlocks deadlocks;
+  final Switches switches;
+
+  private final Reads reads;
+  private final Committer committer;
+  private final PressureMeter pressure;
+  private final ReplicaSurvey survey;
+  private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
+  private long requests;
+  private long ticks;
+
+  public Leader(long termNumber, LocalShard shard) {
+    term = new Term(termNumber, shard);
+    transactions = new Transactions(term);
+    gates = new Gates(term, transactions);
+    cuts = new Cuts(term);
+    pressure = new PressureMeter(term);
+    survey = new ReplicaSurvey(term);
+    reads = new Reads(term, transactions, gates);
+    queries = new Queries(term, transactions, reads);
+    committer = new Committer(term, transactions, gates, cuts, pressure);
+    statements = new Statements(term, transactions, reads, committer, cuts);
+    coordinator = new Coordinator(term, transactions, committer, cuts);
+    participation = new Participation(term, transactions, committer, cuts);
+    deadlocks = new Deadlocks(term, transactions);
+    switches = new Switches(term, gates, cuts, survey);
+    gates.resume();
+    term.later(this::tick);
+  }
+
+  public Term term() {
+    return term;
+  }
+
+  public boolean switching() {
+    return !gates.isEmpty();
+  }
+
+  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees) {
+    return track(survey.awaitTrees(trees));
+  }
+
+  /** Says that a build changed phase, or that the role applied a command. */
+  public void treesChanged() {
+    term.later(switches::changed);
+  }
+
+  /** Ends the term. Whoever still waits is told to ask the next leader. */
+  public void stop() {
+    term.end();
+    reads.close();
+    transactions.close();
+    for (CompletableFuture<?> answer : List.copyOf(unanswered.values())) {
+      answer.completeExceptionally(leadershipLost());
+    }
+  }
+
+  /**
+   * Runs a handler. A refusal is confirmed like a read, since a deposed leader would refuse what
+   * the real one has done.
+   */
+  <R> void serve(Supplier<CompletableFuture<R>> handler, CompletableFuture<R> answer) {
+    CompletableFuture<R> result;
+    try {
+      result = handler.get();
+    } catch (RuntimeException e) {
+      result = CompletableFuture.failedFuture(e);
+    }
+    track(answer);
+    result
+        .exceptionallyCompose(this::refusal)
+        .whenComplete((value, failure) -> {
+          if (failure == null) {
+            answer.complete(value);
+          } else {
+            answer.completeExceptionally(
+                Futures.cause(failure) instanceof RaftException
+                    ? leadershipLost()
+                    : Futures.cause(failure));
+          }
+        });
+  }
+
+  private <R> CompletableFuture<R> refusal(Throwable failure) {
+    Throwable cause = Futures.cause(failure);
+    if (cause instanceof RaftException || cause instanceof CallException) {
+      return CompletableFuture.failedFuture(cause);
+    }
+    SqlException error = term.shard().report(cause);
+    return term.confirm().thenCompose(_ -> CompletableFuture.failedFuture(error));
+  }
+
+  private <T> CompletableFuture<T> track(CompletableFuture<T> answer) {
+    Long number = ++requests;
+    unanswered.put(number, answer);
+    answer.whenComplete((_, _) -> unanswered.remove(number));
+    return answer;
+  }
+
+  private void tick() {
+    term.schedule(Term.TICK, this::tick);
+    statements.tick();
+    queries.tick();
+    committer.tick();
+    coordinator.tick();
+    participation.tick();
+    deadlocks.tick();
+    pressure.tick();
+    if (++ticks % PURGE_TICKS == 0) {
+      purgeDroppedDatabases();
+    }
+    if (ticks % CLEANING_TICKS == 0) {
+      forgetOldReceipts();
+    }
+  }
+
+  private void purgeDroppedDatabases() {
+    ShardState state = term.state();
+    Stream.concat(
+            state.switches().all().keySet().stream(),
+            state.counters().all().keySet().stream().map(ShardState.CounterKey::database))
+        .distinct()
+        .filter(database -> term.shard().role().database(database) == null)
+        .toList()
+        .forEach(database -> {
+          switches.forget(database);
+          term.propose(new ShardCommand.Purge(database));
+        });
+  }
+
+  private void forgetOldReceipts() {
+    long before = term.epochMillis() - RECEIPT_LIFE.toMillis();
+    if (term.state().receipts().all().values().stream()
+        .anyMatch(receipt -> receipt.epochMillis() < before)) {
+      term.propose(new ShardCommand.Forget(List.of(), before));
+    }
+  }
+
+  private static CallException leadershipLost() {
+    return new CallException.OutcomeUnknown("the replica stopped leading");
+  }
+}

@@ -1,0 +1,241 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.ShardRequests.Leased;
+import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.shard.state.Applier;
+import io.anabranch.shard.state.ShardCommand;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Says which part of the leader serves each request, and which kinds of node may send it. */
+public final class LeaderEndpoints {
+  private static final int MAX_NOTICE_BYTES = 4 << 20;
+
+  private final LocalShard shard;
+  private final Supplier<@Nullable Leader> leader;
+  private final List<Transport.Registration> registrations = new ArrayList<>();
+
+  private LeaderEndpoints(LocalShard shard, Supplier<@Nullable Leader> leader) {
+    this.shard = shard;
+    this.leader = leader;
+  }
+
+  /** Serves a shard of the given kind. Nodes of the other cluster may only read its schema. */
+  public static List<Transport.Registration> register(
+      LocalShard shard, NodeKind kind, Supplier<@Nullable Leader> leader) {
+    var endpoints = new LeaderEndpoints(shard, leader);
+    endpoints.serveGateways(
+        Set.of(
+            kind == NodeKind.PRODUCTION_SHARD
+                ? NodeKind.PRODUCTION_GATEWAY
+                : NodeKind.BRANCH_GATEWAY));
+    endpoints.serveShards(Set.of(kind));
+    endpoints.serveSwitches(Set.of(NodeKind.CATALOG), Set.of(NodeKind.CATALOG, kind));
+    if (kind == NodeKind.PRODUCTION_SHARD) {
+      endpoints.serveCuts(Set.of(NodeKind.CATALOG));
+    }
+    return endpoints.registrations;
+  }
+
+  private void serveGateways(Set<NodeKind> gateways) {
+    serve(
+        StatementRequests.Query.class,
+        gateways,
+        (leader, request) -> leader.queries.query(request));
+    serve(
+        StatementRequests.Fetch.class,
+        gateways,
+        (leader, request) -> leader.queries.fetch(request));
+    serveAtOnce(
+        StatementRequests.CloseCursor.class,
+        gateways,
+        (leader, request) -> leader.queries.close(request));
+    serve(
+        StatementRequests.Autocommit.class,
+        gateways,
+        (leader, request) -> leader.statements.autocommit(request));
+    serve(
+        StatementRequests.Execute.class,
+        gateways,
+        (leader, request) -> leader.statements.execute(request));
+    serveAtOnce(
+        StatementRequests.Rewind.class,
+        gateways,
+        (leader, request) -> leader.statements.rewind(request));
+    serveAtOnce(
+        StatementRequests.Interrupt.class,
+        gateways,
+        (leader, request) -> leader.statements.interrupt(request));
+    serveAtOnce(
+        StatementRequests.Rollback.class,
+        gateways,
+        (leader, request) -> leader.statements.rollback(request));
+    serve(
+        StatementRequests.Commit.class,
+        gateways,
+        (leader, request) -> leader.coordinator.commit(request));
+    serveAtOnce(
+        StatementRequests.KeepAlive.class,
+        gateways,
+        (leader, request) -> {
+          var wanted = new HashSet<>(request.transactions());
+          leader.statements.keepAlive(wanted);
+          leader.queries.keepAlive(wanted);
+          return Done.DONE;
+        });
+    serve(ShardRequests.Lease.class, gateways, LeaderEndpoints::lease);
+    read(ShardRequests.ReadNotice.class, gateways, (term, _) -> term.state().notice());
+    read(
+        ShardRequests.ReadSchema.class,
+        NodeKind.ANY,
+        (term, request) -> term.database(request.database()).schema());
+    read(
+        ShardRequests.ReadPosition.class,
+        NodeKind.ANY,
+        (term, request) -> {
+          term.database(request.database());
+          return new Position(shard.role().position(request.database()));
+        });
+  }
+
+  private void serveShards(Set<NodeKind> shards) {
+    serve(
+        PeerRequests.Prepare.class,
+        shards,
+        (leader, request) -> leader.participation.prepare(request));
+    serve(
+        PeerRequests.Conclude.class,
+        shards,
+        (leader, request) -> leader.participation.conclude(request));
+    serve(
+        PeerRequests.Inquire.class,
+        shards,
+        (leader, request) -> leader.coordinator.inquire(request));
+    serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
+  }
+
+  private void serveSwitches(Set<NodeKind> catalog, Set<NodeKind> deciders) {
+    serve(SwitchRequests.Begin.class, catalog, (leader, request) -> leader.switches.begin(request));
+    serve(SwitchRequests.Watch.class, catalog, (leader, request) -> leader.switches.watch(request));
+    serve(SwitchRequests.Arm.class, catalog, (leader, request) -> leader.switches.arm(request));
+    serve(
+        SwitchRequests.Decide.class,
+        deciders,
+        (leader, request) -> leader.switches.decide(request));
+    serve(
+        SwitchRequests.Finish.class, catalog, (leader, request) -> leader.switches.finish(request));
+    serve(
+        SwitchRequests.Cancel.class, catalog, (leader, request) -> leader.switches.cancel(request));
+    read(
+        SwitchRequests.Measure.class,
+        catalog,
+        (term, request) ->
+            new SwitchRequests.Sizes(
+                term.database(request.database()).sizes(shard.store()),
+                shard.store().freeDiskBytes()));
+    serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
+  }
+
+  private void serveCuts(Set<NodeKind> catalog) {
+    serve(CutRequests.Hold.class, catalog, LeaderEndpoints::hold);
+    serve(CutRequests.Mark.class, catalog, (leader, request) -> leader.cuts.mark(request));
+  }
+
+  /** No cut may fall inside a swap, so an armed shard holds nothing. */
+  private static CompletableFuture<CutRequests.Held> hold(Leader leader, CutRequests.Hold request) {
+    return leader
+        .cuts
+        .startHold(request.cutId(), leader.gates::isEmpty)
+        .thenCompose(_ ->
+            leader.cuts.stands(request.cutId())
+                ? CompletableFuture.anyOf(
+                    leader.coordinator.drain(), Objects.requireNonNull(leader.cuts.hold()))
+                : CompletableFuture.completedFuture(null))
+        .thenApply(_ -> new CutRequests.Held(leader.cuts.stands(request.cutId())));
+  }
+
+  private static CompletableFuture<Leased> lease(Leader leader, ShardRequests.Lease request) {
+    leader.term.database(request.database());
+    return leader
+        .term
+        .propose(new ShardCommand.Lease(request))
+        .thenApply(first -> {
+          if (first == Applier.EXHAUSTED) {
+            throw new SqlException(
+                SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                "the counter has reached its maximum value");
+          }
+          return new Leased(first);
+        });
+  }
+
+  private static CompletableFuture<Done> post(Leader leader, ShardRequests.PostNotice request) {
+    if (request.notice().content().length() > MAX_NOTICE_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a notice may take at most " + (MAX_NOTICE_BYTES >> 20) + " MB");
+    }
+    if (request.notice().version() <= leader.term.state().notice().version()) {
+      return CompletableFuture.completedFuture(Done.DONE);
+    }
+    return leader.term.propose(new ShardCommand.Post(request.notice())).thenApply(_ -> Done.DONE);
+  }
+
+  private <R, Q extends Request<R>> void read(
+      Class<Q> type, Set<NodeKind> callers, BiFunction<Term, Q, R> reader) {
+    serve(
+        type,
+        callers,
+        (leader, request) ->
+            leader.term.confirm().thenApply(_ -> reader.apply(leader.term, request)));
+  }
+
+  private <R, Q extends Request<R>> void serveAtOnce(
+      Class<Q> type, Set<NodeKind> callers, BiFunction<Leader, Q, R> handler) {
+    serve(type, callers, handler.andThen(CompletableFuture::completedFuture));
+  }
+
+  private <R, Q extends Request<R>> void serve(
+      Class<Q> type, Set<NodeKind> callers, BiFunction<Leader, Q, CompletableFuture<R>> handler) {
+    registrations.add(
+        shard
+            .transport()
+            .serve(
+                shard.shard(),
+                type,
+                callers,
+                (_, request) -> {
+                  var answer = new CompletableFuture<R>();
+                  shard
+                      .loop()
+                      .execute(() -> {
+                        Leader present = leader.get();
+                        if (present == null) {
+                          answer.completeExceptionally(
+                              new CallException.NotLeader(shard.raft().status().leader()));
+                        } else {
+                          present.serve(() -> handler.apply(present, request), answer);
+                        }
+                      });
+                  return answer;
+                }));
+  }
+}

@@ -1,0 +1,97 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.leader.PeerRequests.Conclude;
+import io.anabranch.shard.leader.PeerRequests.Verdict;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.Receipt;
+import io.anabranch.shard.state.ShardCommand;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The other side of a commit across shards: it promises, and then does as the decider says. */
+final class Participation {
+  /** A transaction that has been prepared this long may have lost its decider's leader. */
+  private static final int INQUIRY_TICKS = 2;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Committer committer;
+  private final Cuts cuts;
+  private final Set<TransactionId> inquiring = new HashSet<>();
+
+  Participation(Term term, Transactions transactions, Committer committer, Cuts cuts) {
+    this.term = term;
+    this.transactions = transactions;
+    this.committer = committer;
+    this.cuts = cuts;
+  }
+
+  CompletableFuture<Done> prepare(PeerRequests.Prepare request) {
+    ShardTransaction known = transactions.find(request.step().transaction());
+    if (known != null && known.prepared != null) {
+      return known.prepared;
+    }
+    ShardTransaction transaction = transactions.enter(request.step());
+    transaction.prepared =
+        committer
+            .prepare(transaction, request.decider())
+            .whenComplete((_, failure) -> {
+              if (failure != null && Futures.cause(failure) instanceof SqlException) {
+                transactions.end(transaction);
+              }
+            })
+            .thenApply(_ -> {
+              Failpoints.reach("commit.prepared");
+              return Done.DONE;
+            });
+    return transaction.prepared;
+  }
+
+  CompletableFuture<Position> conclude(Conclude request) {
+    cuts.observe(request.cutId());
+    TransactionId id = request.transaction();
+    ShardTransaction transaction = transactions.find(id);
+    CompletableFuture<?> applied;
+    if (transaction != null && transaction.stage == ShardTransaction.Stage.LOGGED) {
+      Failpoints.reach("commit.concluding");
+      applied =
+          term.propose(new ShardCommand.Conclude(id, request.commit(), term.epochMillis()))
+              .thenRun(() -> transactions.end(transaction));
+    } else {
+      if (transaction != null && !request.commit()) {
+        transactions.end(transaction);
+      }
+      applied = term.confirm();
+    }
+    return applied.thenApply(_ -> {
+      Receipt receipt = term.state().receiptOf(id);
+      return new Position(receipt == null ? StatementRequests.NO_POSITION : receipt.position());
+    });
+  }
+
+  void tick() {
+    for (ShardTransaction transaction : transactions.prepared()) {
+      Prepared record = term.state().prepared().get(transaction.id);
+      if (record != null
+          && ++transaction.idleTicks >= INQUIRY_TICKS
+          && inquiring.add(transaction.id)) {
+        term.call(record.decider(), new PeerRequests.Inquire(transaction.id), Router.PATIENCE)
+            .whenComplete((verdict, _) -> {
+              inquiring.remove(transaction.id);
+              if (verdict == Verdict.ABORTED) {
+                conclude(new Conclude(transaction.id, false, 0));
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.Answer;
+import io.anabranch.protocol.sql.StatementRequests.Autocommit;
+import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.protocol.sql.Tuple;
+import io.anabranch.shard.leader.ShardTransaction.Stage;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.Receipt;
+import io.anabranch.shard.state.ShardCommand;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves statements that write or lock, each at most once however often it is sent. */
+final class Statements {
+  /** A gateway hears within this time that its statement is still running. */
+  private static final int CALLER_TICKS = 10;
+
+  private static final int MAX_LOGGED_REPLY_BYTES = 1 << 20;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Reads reads;
+  private final Committer committer;
+  private final Cuts cuts;
+
+  Statements(Term term, Transactions transactions, Reads reads, Committer committer, Cuts cuts) {
+    this.term = term;
+    this.transactions = transactions;
+    this.reads = reads;
+    this.committer = committer;
+    this.cuts = cuts;
+  }
+
+  CompletableFuture<Answer> autocommit(Autocommit request) {
+    cuts.observe(request.seen().cutId());
+    TransactionId id = request.transaction();
+    ShardTransaction running = transactions.find(id);
+    if (running != null) {
+      running.repeated |= request.repeated();
+      return attach(running);
+    }
+    Receipt receipt = term.state().receiptOf(id);
+    if (receipt != null) {
+      return CompletableFuture.completedFuture(
+          answer(Objects.requireNonNull(receipt.reply()), 0, receipt.position()));
+    }
+    if (term.state().mayHaveForgotten(id, request.seen().logIndex())) {
+      return CompletableFuture.completedFuture(
+          answer(new Reply.Forgotten(), 0, StatementRequests.NO_POSITION));
+    }
+    ShardTransaction transaction = transactions.begin(id, request.statement().database(), true);
+    transaction.step = 1;
+    transaction.repeated = request.repeated();
+    long version = request.statement().schemaVersion();
+    transaction.answer =
+        new RunningStatement(term, transactions, reads, transaction, request.statement(), version)
+            .start()
+            .thenCompose(reply ->
+                transaction.writes.isEmpty()
+                    ? endWithoutCommit(transaction, reply)
+                    : commit(transaction, reply, version));
+    return attach(transaction);
+  }
+
+  CompletableFuture<Answer> execute(Execute request) {
+    Step step = request.step();
+    if (step.token() == 0 && transactions.find(step.transaction()) == null) {
+      transactions.begin(step.transaction(), request.statement().database(), false);
+    }
+    ShardTransaction transaction = transactions.enter(step);
+    if (transaction.answer == null) {
+      transaction.answer =
+          new RunningStatement(
+                  term,
+                  transactions,
+                  reads,
+                  transaction,
+                  request.statement(),
+                  request.firstVersion())
+              .start()
+              .thenCompose(reply -> {
+                // A deposed leader's writes are found out at the commit, but nothing else would be.
+                boolean wrote =
+                    reply instanceof Reply.Page && transaction.writes.wroteIn(step.number());
+                return whenTrue(transaction, !wrote)
+                    .thenApply(
+                        _ -> answer(reply, transaction.token, StatementRequests.NO_POSITION));
+              });
+    }
+    return attach(transaction);
+  }
+
+  Done rewind(StatementRequests.Rewind request) {
+    if (transactions.find(request.step().transaction()) != null) {
+      transactions.enter(request.step());
+    }
+    return Done.DONE;
+  }
+
+  Done interrupt(StatementRequests.Interrupt request) {
+    ShardTransaction transaction = transactions.find(request.transaction());
+    if (transaction != null) {
+      transactions.stopStatement(
+          transaction,
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    }
+    return Done.DONE;
+  }
+
+  Done rollback(StatementRequests.Rollback request) {
+    ShardTransaction transaction = transactions.find(request.transaction());
+    if (transaction != null && transaction.stage == Stage.OPEN) {
+      transactions.end(transaction);
+    }
+    return Done.DONE;
+  }
+
+  void keepAlive(Set<TransactionId> wanted) {
+    for (TransactionId id : wanted) {
+      ShardTransaction transaction = transactions.find(id);
+      if (transaction != null && transaction.stage == Stage.OPEN) {
+        transaction.idleTicks = 0;
+      }
+    }
+  }
+
+  void tick() {
+    for (ShardTransaction transaction : transactions.all()) {
+      CompletableFuture<Answer> caller = transaction.caller;
+      if (caller != null && !caller.isDone() && ++transaction.callerTicks > CALLER_TICKS) {
+        caller.complete(answer(new Reply.Running(), 0, StatementRequests.NO_POSITION));
+      }
+      if (transaction.stage != Stage.OPEN) {
+        continue;
+      }
+      if (++transaction.idleTicks > Transactions.EXPIRY_TICKS) {
+        abandon(transaction);
+      } else if (transaction.doom == null
+          && term.shard().role().database(transaction.database) == null) {
+        transactions.doom(transaction, Term.missingDatabase());
+      }
+    }
+  }
+
+  private void abandon(ShardTransaction transaction) {
+    if (transaction.autocommit) {
+      transactions.stopStatement(transaction, Transactions.lost());
+    } else {
+      transactions.end(transaction);
+    }
+  }
+
+  private CompletableFuture<Answer> commit(
+      ShardTransaction transaction, Reply reply, long version) {
+    return committer
+        .commit(transaction, loggable(reply), List.of())
+        .thenApply(position -> answer(reply, 0, position))
+        .exceptionallyCompose(failure -> {
+          if (!(Futures.cause(failure) instanceof SqlException refusal)
+              || transaction.stage != Stage.COMMITTING) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          Database database = term.shard().role().database(transaction.database);
+          boolean swapped = database != null && database.schema().version() > version;
+          return endWithoutCommit(
+              transaction,
+              database != null && swapped
+                  ? new Reply.Stale(database.schema())
+                  : Reply.Failed.of(refusal));
+        });
+  }
+
+  /** If another copy may still arrive, the reply is logged, or that copy could commit after all. */
+  private CompletableFuture<Answer> endWithoutCommit(ShardTransaction transaction, Reply reply) {
+    transaction.stage = Stage.LOGGED;
+    transactions.undoAfter(transaction, 0);
+    return whenTrue(transaction, true)
+        .thenCompose(_ ->
+            transaction.repeated
+                ? term.propose(
+                    new ShardCommand.Commit(
+                        transaction.id,
+                        transaction.database,
+                        List.of(),
+                        loggable(reply),
+                        List.of(),
+                        term.epochMillis()))
+                : CompletableFuture.completedFuture(0L))
+        .thenApply(_ -> {
+          transactions.end(transaction);
+          return answer(reply, 0, StatementRequests.NO_POSITION);
+        });
+  }
+
+  /** Completes once what the transaction has read may be told to a client. */
+  private CompletableFuture<Void> whenTrue(ShardTransaction transaction, boolean confirm) {
+    CompletableFuture<Void> applied =
+        transaction.sawUnapplied ? term.settled() : CompletableFuture.completedFuture(null);
+    transaction.sawUnapplied = false;
+    return confirm ? applied.thenCompose(_ -> term.confirm()) : applied;
+  }
+
+  private static Reply loggable(Reply reply) {
+    if (reply instanceof Reply.Page page
+        && !page.rows().isEmpty()
+        && page.rows().stream().mapToLong(Tuple::weight).sum() > MAX_LOGGED_REPLY_BYTES) {
+      return new Reply.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the statement ran, but its result was lost with a shard's leader",
+          null,
+          null,
+          -1);
+    }
+    return reply;
+  }
+
+  private CompletableFuture<Answer> attach(ShardTransaction transaction) {
+    CompletableFuture<Answer> caller = Objects.requireNonNull(transaction.answer).copy();
+    transaction.caller = caller;
+    transaction.callerTicks = 0;
+    transaction.idleTicks = 0;
+    return caller;
+  }
+
+  private Answer answer(Reply reply, long token, long position) {
+    return new Answer(reply, token, position, cuts.seen());
+  }
+}
