@@ -1,73 +1,125 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
-import java.util.Arrays;
-import java.util.function.BiFunction;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+
 /** The life of a branch. */
-@Command(name = "branch", description = "Create, inspect and drop branches.")
+@Command(
+    name = "branch",
+    addMethodSubcommands = false,
+    description = "Create, inspect and drop branches.")
 final class BranchCommand extends Subcommand {
   record Dropped(String name, boolean dropped) {}
 
-  @Command(description = "Create a branch of production. Returns when it answers queries.")
-  void create(@Parameters(paramLabel = "NAME", description = "Letters, digits, _ and -.") String name,
+  @Command(
+      name = "create",
+      description = "Create a branch of production. Returns when it answers queries.")
+  void create(
+      @Parameters(paramLabel = "NAME", description = "Letters, digits, _ and -.") String name,
       @Option(names = "--paused", description = "Hold it still from the start.") boolean paused,
-      @Option(names = "--expires", paramLabel = "TIME", description = "Drop it after this long, such as 12h or 7d.") @Nullable Duration expires,
+      @Option(
+              names = "--expires",
+              paramLabel = "TIME",
+              description = "Drop it after this long, such as 12h or 7d.")
+          @Nullable Duration expires,
       @Option(names = "--no-wait", description = "Return at once.") boolean noWait) {
     ApiClient client = tool.client();
     Operation creation = client.createBranch(name, paused, expires);
-    if (!noWait) { follow(client, creation); }
+    if (!noWait) {
+      follow(client, creation);
+    }
     printState(client, name);
   }
 
-  @Command(description = "List the branches.")
+  @Command(name = "list", description = "List the branches.")
   void list() {
-    tool.print(tool.client().branches(), list -> TextTable.of("BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE", list.branches(), branch -> Arrays.asList(branch.name(), branch.state(), branch.owner(), branch.createdAt(), branch.expiresAt(), branch.merge())));
+    tool.print(
+        tool.client().branches(),
+        list ->
+            TextTable.of(
+                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE",
+                list.branches(),
+                branch ->
+                    Arrays.asList(
+                        branch.name(),
+                        branch.state(),
+                        branch.owner(),
+                        branch.createdAt(),
+                        branch.expiresAt(),
+                        branch.merge())));
   }
 
-  @Command(description = "Drop a branch and free its disk.")
+  @Command(name = "drop", description = "Drop a branch and free its disk.")
   void drop(@Parameters(paramLabel = "NAME") String name) {
     ApiClient client = tool.client();
     follow(client, client.dropBranch(name));
     tool.print(new Dropped(name, true), _ -> "Dropped " + name + ".");
   }
 
-  @Command(description = "Show a branch's positions, lag and misfits.")
-  void status(@Parameters(paramLabel = "NAME") String name) { tool.print(tool.client().branchStatus(name), Reports::branch); }
+  @Command(name = "status", description = "Show a branch's positions, lag and misfits.")
+  void status(@Parameters(paramLabel = "NAME") String name) {
+    tool.print(tool.client().branchStatus(name), Reports::branch);
+  }
 
-  @Command(name = "wait", description = "Wait until the branch has all that production has acknowledged. Exits 3 if it is not being fed.")
-  void await(@Parameters(paramLabel = "NAME") String name) { tool.print(tool.client().waitForBranch(name), _ -> name + " has caught up."); }
+  @Command(
+      name = "wait",
+      description =
+          "Wait until the branch has all that production has acknowledged. Exits 3 if it is not being fed.")
+  void await(@Parameters(paramLabel = "NAME") String name) {
+    tool.print(tool.client().waitForBranch(name), _ -> name + " has caught up.");
+  }
 
-  @Command(description = "Hold the branch still at one consistent cut.")
-  void pause(@Parameters(paramLabel = "NAME") String name) { change(name, ApiClient::pauseBranch); }
+  @Command(name = "pause", description = "Hold the branch still at one consistent cut.")
+  void pause(@Parameters(paramLabel = "NAME") String name) {
+    change(name, ApiClient::pauseBranch);
+  }
 
-  @Command(description = "Feed a paused branch again.")
-  void resume(@Parameters(paramLabel = "NAME") String name) { change(name, ApiClient::resumeBranch); }
+  @Command(name = "resume", description = "Feed a paused branch again.")
+  void resume(@Parameters(paramLabel = "NAME") String name) {
+    change(name, ApiClient::resumeBranch);
+  }
 
-  @Command(description = "Discard the rows written on the branch.")
-  void reset(@Parameters(paramLabel = "NAME") String name) { change(name, ApiClient::resetBranch); }
+  @Command(name = "reset", description = "Discard the rows written on the branch.")
+  void reset(@Parameters(paramLabel = "NAME") String name) {
+    change(name, ApiClient::resetBranch);
+  }
 
-  @Command(description = "Take production's newer schema changes into the branch.")
-  void rebase(@Parameters(paramLabel = "NAME") String name) { change(name, ApiClient::rebaseBranch); }
+  @Command(name = "rebase", description = "Take production's newer schema changes into the branch.")
+  void rebase(@Parameters(paramLabel = "NAME") String name) {
+    change(name, ApiClient::rebaseBranch);
+  }
 
-  @Command(description = "Prove the branch equal to production at its position. Exits 4 if a row differs.")
+  @Command(
+      name = "verify",
+      description =
+          "Prove the branch equal to production at its position. Exits 4 if a row differs.")
   int verify(@Parameters(paramLabel = "NAME") String name) {
     Verification result;
     try (var progress = tool.progress()) {
-      result = tool.client().verify(name, step -> progress.update("verifying", step.rowsChecked(), 0, Operation.Unit.ROWS));
+      result =
+          tool.client()
+              .verify(
+                  name,
+                  step -> progress.update("verifying", step.rowsChecked(), 0, Operation.Unit.ROWS));
     }
     tool.print(result, Reports::verification);
     return result.equal() ? ExitCode.DONE : ExitCode.DIFFERENT;
   }
 
-  @Command(description = "List production's rows that do not fit the branch's schema.")
-  void misfits(@Parameters(paramLabel = "NAME") String name) { tool.print(tool.client().misfits(name), Reports::misfits); }
+  @Command(
+      name = "misfits",
+      description = "List production's rows that do not fit the branch's schema.")
+  void misfits(@Parameters(paramLabel = "NAME") String name) {
+    tool.print(tool.client().misfits(name), Reports::misfits);
+  }
 
   private void change(String name, BiFunction<ApiClient, String, Operation> command) {
     ApiClient client = tool.client();
@@ -76,8 +128,15 @@ final class BranchCommand extends Subcommand {
   }
 
   private void follow(ApiClient client, Operation operation) {
-    try (var progress = tool.progress()) { client.await(operation, step -> progress.update(step.activity(), step.done(), step.total(), step.unit())); }
+    try (var progress = tool.progress()) {
+      client.await(
+          operation,
+          step -> progress.update(step.activity(), step.done(), step.total(), step.unit()));
+    }
   }
 
-  private void printState(ApiClient client, String name) { tool.print(client.branchStatus(name), status -> name + " is " + Words.name(status.state()) + "."); }
+  private void printState(ApiClient client, String name) {
+    tool.print(
+        client.branchStatus(name), status -> name + " is " + Words.name(status.state()) + ".");
+  }
 }

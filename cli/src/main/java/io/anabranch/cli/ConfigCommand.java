@@ -1,61 +1,131 @@
 package io.anabranch.cli;
 
-import io.anabranch.net.tls.Authority;
-import io.anabranch.api.config.ClusterConfig;
-import io.anabranch.node.ClusterCredentials;
-import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.ClusterStatus;
+import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.ConfigException;
-import io.anabranch.base.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import io.anabranch.api.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.anabranch.node.Placement;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
+import io.anabranch.base.DurableFiles;
 import io.anabranch.net.Topology;
+import io.anabranch.net.tls.Authority;
+import io.anabranch.node.ClusterCredentials;
+import io.anabranch.node.Placement;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.anabranch.api.ClusterStatus.NodeRole;
+
 /** Work on a cluster file, done on the operator's own machine. */
-@Command(name = "config", description = "Check a cluster file, generate its credentials, or replace a machine.")
+@Command(
+    name = "config",
+    addMethodSubcommands = false,
+    description = "Check a cluster file, generate its credentials, or replace a machine.")
 final class ConfigCommand extends Subcommand {
   record Plan(List<Planned> nodes, Set<String> criticalZones) {}
-  record Planned(String id, ClusterStatus.Cluster cluster, NodeRole role, String zone, String host, int port, List<Integer> shards) {}
+
+  record Planned(
+      String id,
+      ClusterStatus.Cluster cluster,
+      NodeRole role,
+      String zone,
+      String host,
+      int port,
+      List<Integer> shards) {}
+
   record Issued(List<String> nodes, String folder) {}
 
-  @Command(description = "Check a cluster file, and show where each shard's replicas go.")
+  @Command(
+      name = "check",
+      description = "Check a cluster file, and show where each shard's replicas go.")
   void check(@Parameters(paramLabel = "FILE") Path file) {
     ClusterConfig config = ClusterConfig.read(file);
     Topology topology = Placement.of(config);
-    var nodes = config.nodes().stream().map(node -> new Planned(node.id(), node.cluster(), node.role(), node.zone(), node.host(), node.port(), Placement.shardsOn(node, topology))).toList();
-    tool.print(new Plan(nodes, Placement.criticalZones(config)), plan ->
-        TextTable.of("NODE,CLUSTER,ROLE,ZONE,ADDRESS,SHARDS", nodes, node -> List.of(node.id, node.cluster, node.role, node.zone, node.host + ":" + node.port, node.shards))
-        + (plan.criticalZones.isEmpty() ? "The cluster survives the loss of any one zone." : "Warning: losing any one of these zones stops a shard or the catalog: " + Words.plain(String.join(", ", plan.criticalZones))));
+    var nodes =
+        config.nodes().stream()
+            .map(node ->
+                new Planned(
+                    node.id(),
+                    node.cluster(),
+                    node.role(),
+                    node.zone(),
+                    node.host(),
+                    node.port(),
+                    Placement.shardsOn(node, topology)))
+            .toList();
+    tool.print(
+        new Plan(nodes, Placement.criticalZones(config)),
+        plan ->
+            TextTable.of(
+                    "NODE,CLUSTER,ROLE,ZONE,ADDRESS,SHARDS",
+                    nodes,
+                    node ->
+                        List.of(
+                            node.id,
+                            node.cluster,
+                            node.role,
+                            node.zone,
+                            node.host + ":" + node.port,
+                            node.shards))
+                + (plan.criticalZones.isEmpty()
+                    ? "The cluster survives the loss of any one zone."
+                    : "Warning: losing any one of these zones stops a shard or the catalog: "
+                        + Words.plain(String.join(", ", plan.criticalZones))));
   }
 
-  @Command(description = "Check a cluster file, and generate the credentials that it lacks in a folder beside it.")
+  @Command(
+      name = "credentials",
+      description =
+          "Check a cluster file, and generate the credentials that it lacks in a folder beside it.")
   void credentials(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     ClusterConfig config = ClusterConfig.read(file);
     List<String> issued = ClusterCredentials.generate(config).stream().map(NodeConfig::id).toList();
-    tool.print(new Issued(issued, config.credentials().toString()), _ -> "Wrote credentials for %d nodes. Give each machine the cluster file and only its own folder of %s.".formatted(issued.size(), config.credentials().resolve("nodes")));
+    tool.print(
+        new Issued(issued, config.credentials().toString()),
+        _ ->
+            "Wrote credentials for %d nodes. Give each machine the cluster file and only its own folder of %s."
+                .formatted(issued.size(), config.credentials().resolve("nodes")));
   }
 
-  @Command(description = "Give a node's place to a new, empty machine: rewrite the file, without its comments, and issue a credential that shuts the old machine out.")
-  void replace(@Parameters(paramLabel = "FILE") Path file, @Parameters(paramLabel = "ID") String id,
-      @Option(names = "--host", required = true, paramLabel = "HOST", description = "The new machine.") String host,
-      @Option(names = "--port", paramLabel = "PORT", description = "Default: the old machine's.") @Nullable Integer port) throws IOException {
+  @Command(
+      name = "replace",
+      description =
+          "Give a node's place to a new, empty machine: rewrite the file, without its comments, and issue a credential that shuts the old machine out.")
+  void replace(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(
+              names = "--host",
+              required = true,
+              paramLabel = "HOST",
+              description = "The new machine.")
+          String host,
+      @Option(names = "--port", paramLabel = "PORT", description = "Default: the old machine's.")
+          @Nullable Integer port)
+      throws IOException {
     ClusterFile changed = ClusterFile.read(file).replacing(id, host, port);
     ClusterConfig config = changed.resolve(file);
     NodeConfig node = config.node(id);
-    if (!Files.exists(config.credentials().resolve(Authority.KEY_FILE))) { throw new ConfigException("run this where the cluster's " + Authority.KEY_FILE + " is, in " + config.credentials()); }
+    if (!Files.exists(config.credentials().resolve(Authority.KEY_FILE))) {
+      throw new ConfigException(
+          "run this where the cluster's " + Authority.KEY_FILE + " is, in " + config.credentials());
+    }
     ClusterCredentials.issue(config, node);
-    Files.copy(file, file.resolveSibling(file.getFileName() + ".before"), java.nio.file.StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(
+        file,
+        file.resolveSibling(file.getFileName() + ".before"),
+        java.nio.file.StandardCopyOption.REPLACE_EXISTING);
     DurableFiles.write(file, changed.toToml().getBytes(StandardCharsets.UTF_8));
-    tool.print(new Issued(List.of(id), config.credentials(node).toString()), issued -> "Copy %s and %s to %s, and start %s there. The other nodes learn its address by themselves.".formatted(file, issued.folder, host, id));
+    tool.print(
+        new Issued(List.of(id), config.credentials(node).toString()),
+        issued ->
+            "Copy %s and %s to %s, and start %s there. The other nodes learn its address by themselves."
+                .formatted(file, issued.folder, host, id));
   }
 }

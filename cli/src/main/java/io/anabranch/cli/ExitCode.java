@@ -1,6 +1,7 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.Problem;
+
 /** How a command ended. Scripts depend on the numbers. */
 final class ExitCode {
   static final int DONE = 0;

@@ -1,47 +1,67 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
-import java.util.Arrays;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.api.Operation;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+
 /** The steps of a merge. */
-@Command(name = "merge", description = "Merge a branch's schema into production.")
+@Command(
+    name = "merge",
+    addMethodSubcommands = false,
+    description = "Merge a branch's schema into production.")
 final class MergeCommand extends Subcommand {
-  @Command(description = "Open a merge of the branch's present schema, and show what it will cost.")
+  @Command(
+      name = "request",
+      description = "Open a merge of the branch's present schema, and show what it will cost.")
   int request(@Parameters(paramLabel = "NAME") String branch) {
     MergeStatus merge = tool.client().requestMerge(branch);
     tool.print(merge, Reports::mergeRequest);
     return exitCode(merge);
   }
 
-  @Command(description = "Approve exactly the diff that was requested.")
-  int approve(@Parameters(paramLabel = "NAME") String branch,
-      @Option(names = "--revision", paramLabel = "N", description = "Only if this is the revision, from 'diff --json', that was requested.") @Nullable Long revision) {
+  @Command(name = "approve", description = "Approve exactly the diff that was requested.")
+  int approve(
+      @Parameters(paramLabel = "NAME") String branch,
+      @Option(
+              names = "--revision",
+              paramLabel = "N",
+              description = "Only if this is the revision, from 'diff --json', that was requested.")
+          @Nullable Long revision) {
     return report(tool.client().approveMerge(branch, revision));
   }
 
-  @Command(description = "Build, verify and swap. Exits 3 if it is refused, blocked by misfit rows, or cancelled.")
-  int apply(@Parameters(paramLabel = "NAME") String branch,
+  @Command(
+      name = "apply",
+      description =
+          "Build, verify and swap. Exits 3 if it is refused, blocked by misfit rows, or cancelled.")
+  int apply(
+      @Parameters(paramLabel = "NAME") String branch,
       @Option(names = "--no-wait", description = "Return at once.") boolean noWait,
-      @Option(names = "--postpone-swap", description = "Stop when ready, and leave the rest to 'merge swap'.") boolean postponeSwap) {
+      @Option(
+              names = "--postpone-swap",
+              description = "Stop when ready, and leave the rest to 'merge swap'.")
+          boolean postponeSwap) {
     ApiClient client = tool.client();
     MergeStatus started = client.applyMerge(branch, postponeSwap);
     return report(noWait ? started : settle(client, branch));
   }
 
-  @Command(description = "Swap a merge that was postponed.")
+  @Command(name = "swap", description = "Swap a merge that was postponed.")
   int swap(@Parameters(paramLabel = "NAME") String branch) {
     ApiClient client = tool.client();
     client.swapMerge(branch);
     return report(settle(client, branch));
   }
 
-  @Command(description = "Cancel a merge and remove what it built. Exits 3 if it is too late.")
+  @Command(
+      name = "cancel",
+      description = "Cancel a merge and remove what it built. Exits 3 if it is too late.")
   int cancel(@Parameters(paramLabel = "NAME") String branch) {
     ApiClient client = tool.client();
     client.cancelMerge(branch);
@@ -50,21 +70,51 @@ final class MergeCommand extends Subcommand {
     return merge.state() == MergeStatus.State.CANCELLED ? ExitCode.DONE : ExitCode.REFUSED;
   }
 
-  @Command(name = "wait", description = "Wait until a merge has no more to do. Exits as 'merge apply' does.")
-  int await(@Parameters(paramLabel = "NAME") String branch) { return report(settle(tool.client(), branch)); }
+  @Command(
+      name = "wait",
+      description = "Wait until a merge has no more to do. Exits as 'merge apply' does.")
+  int await(@Parameters(paramLabel = "NAME") String branch) {
+    return report(settle(tool.client(), branch));
+  }
 
-  @Command(description = "Show the branch's latest merge.")
-  void status(@Parameters(paramLabel = "NAME") String branch) { tool.print(tool.client().mergeStatus(branch), Reports::merge); }
+  @Command(name = "status", description = "Show the branch's latest merge.")
+  void status(@Parameters(paramLabel = "NAME") String branch) {
+    tool.print(tool.client().mergeStatus(branch), Reports::merge);
+  }
 
-  @Command(description = "List who merged what, newest first.")
+  @Command(name = "history", description = "List who merged what, newest first.")
   void history() {
-    tool.print(tool.client().merges(), history -> TextTable.of("ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,CHANGES", history.merges(),
-        merge -> Arrays.asList(merge.id(), merge.branch(), merge.state(), merge.requestedBy(), merge.approvedBy(), merge.appliedBy(), merge.endedAt(), merge.changes().stream().map(Diff.Change::object).distinct().toList())));
+    tool.print(
+        tool.client().merges(),
+        history ->
+            TextTable.of(
+                "ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,CHANGES",
+                history.merges(),
+                merge ->
+                    Arrays.asList(
+                        merge.id(),
+                        merge.branch(),
+                        merge.state(),
+                        merge.requestedBy(),
+                        merge.approvedBy(),
+                        merge.appliedBy(),
+                        merge.endedAt(),
+                        merge.changes().stream().map(Diff.Change::object).distinct().toList())));
   }
 
   private MergeStatus settle(ApiClient client, String branch) {
     try (var progress = tool.progress()) {
-      return client.awaitMerge(branch, step -> progress.update(Words.name(step.state()) + (step.waitingFor().isEmpty() ? "" : " behind " + String.join(", ", step.waitingFor())), step.rowsCopied(), step.rowsTotal(), Operation.Unit.ROWS));
+      return client.awaitMerge(
+          branch,
+          step ->
+              progress.update(
+                  Words.name(step.state())
+                      + (step.waitingFor().isEmpty()
+                          ? ""
+                          : " behind " + String.join(", ", step.waitingFor())),
+                  step.rowsCopied(),
+                  step.rowsTotal(),
+                  Operation.Unit.ROWS));
     }
   }
 
@@ -75,8 +125,10 @@ final class MergeCommand extends Subcommand {
 
   private static int exitCode(MergeStatus merge) {
     return switch (merge.state()) {
-      case BLOCKED, REFUSED, CANCELLED -> merge.problem() == null ? ExitCode.REFUSED : ExitCode.of(merge.problem());
-      case REQUESTED, APPROVED, QUEUED, BUILDING, VERIFYING, READY, SWAPPING, MERGED -> ExitCode.DONE;
+      case BLOCKED, REFUSED, CANCELLED ->
+          merge.problem() == null ? ExitCode.REFUSED : ExitCode.of(merge.problem());
+      case REQUESTED, APPROVED, QUEUED, BUILDING, VERIFYING, READY, SWAPPING, MERGED ->
+          ExitCode.DONE;
     };
   }
 }

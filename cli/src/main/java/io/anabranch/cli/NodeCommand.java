@@ -1,31 +1,50 @@
 package io.anabranch.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
 import io.anabranch.api.config.ClusterConfig;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
 import io.anabranch.node.Memory;
 import io.anabranch.node.Node;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+
 /** Runs one node until it is told to stop. */
-@Command(name = "node", description = "Run one node of a cluster in the foreground. SIGTERM hands over what it leads and stops it.")
+@Command(
+    name = "node",
+    description =
+        "Run one node of a cluster in the foreground. SIGTERM hands over what it leads and stops it.")
 final class NodeCommand implements Callable<Integer> {
   static final String ACCEPT_DATA_LOSS = "--accept-data-loss";
-  static final String ACCEPT_DATA_LOSS_HELP = "Let this shard's replica vote without the peers that it waits for. Writes that only they hold are lost.";
+  static final String ACCEPT_DATA_LOSS_HELP =
+      "Let this shard's replica vote without the peers that it waits for. Writes that only they hold are lost.";
 
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.") Path file = Path.of("");
-  @Option(names = "--id", required = true, paramLabel = "ID", description = "Which of its nodes to run.") String id = "";
-  @Option(names = ACCEPT_DATA_LOSS, paramLabel = "SHARD", description = ACCEPT_DATA_LOSS_HELP) List<Integer> overrides = new ArrayList<>();
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The cluster file.")
+  Path file = Path.of("");
+
+  @Option(
+      names = "--id",
+      required = true,
+      paramLabel = "ID",
+      description = "Which of its nodes to run.")
+  String id = "";
+
+  @Option(names = ACCEPT_DATA_LOSS, paramLabel = "SHARD", description = ACCEPT_DATA_LOSS_HELP)
+  List<Integer> overrides = new ArrayList<>();
 
   /** The launcher asks first, because a JVM cannot size its own heap. */
-  @Option(names = "--print-java-options", hidden = true) boolean printJavaOptions;
+  @Option(names = "--print-java-options", hidden = true)
+  boolean printJavaOptions;
 
-  @Override public Integer call() throws IOException, InterruptedException {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
     ClusterConfig cluster = ClusterConfig.read(file);
     if (printJavaOptions) {
       System.out.println(String.join(" ", Memory.javaOptions(cluster.node(id))));

@@ -2,83 +2,184 @@ package io.anabranch.cli;
 
 import io.anabranch.api.BranchStatus;
 import io.anabranch.api.ClusterStatus;
-import java.util.stream.Collectors;
 import io.anabranch.api.Diff;
 import io.anabranch.api.Json;
-import java.util.List;
-import java.util.Locale;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Misfits;
-import java.util.Objects;
 import io.anabranch.api.Problem;
-import java.util.stream.Stream;
 import io.anabranch.api.Verification;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** The API's answers in words. */
 final class Reports {
   private Reports() {}
 
   static String problem(Problem problem) {
-    return Words.plainLines(problem.message()) + conflicts(problem.conflicts()) + (problem.misfits().isEmpty() ? "" : "\n" + misfits(problem.misfits()));
+    return Words.plainLines(problem.message())
+        + conflicts(problem.conflicts())
+        + (problem.misfits().isEmpty() ? "" : "\n" + misfits(problem.misfits()));
   }
 
   static String nodes(ClusterStatus status) {
-    return TextTable.of("NODE,CLUSTER,ROLE,PID,SHARDS (* leads),STATE", status.nodes(), node -> List.of(node.id(), node.cluster(), node.role(), node.pid() == 0 ? "" : node.pid(),
-        node.shards().stream().map(replica -> replica.shard() + (replica.leader() ? "*" : "")).toList(), node.up() ? "up" : Objects.requireNonNullElse(node.problem(), "down")));
+    return TextTable.of(
+        "NODE,CLUSTER,ROLE,PID,SHARDS (* leads),STATE",
+        status.nodes(),
+        node ->
+            List.of(
+                node.id(),
+                node.cluster(),
+                node.role(),
+                node.pid() == 0 ? "" : node.pid(),
+                node.shards().stream()
+                    .map(replica -> replica.shard() + (replica.leader() ? "*" : ""))
+                    .toList(),
+                node.up() ? "up" : Objects.requireNonNullElse(node.problem(), "down")));
   }
 
   static String branch(BranchStatus status) {
-    return "%s is %s, with %s misfit rows and %s rows of its own.\n".formatted(status.name(), Words.name(status.state()), Words.count(status.misfitRows()), Words.count(status.ownRows()))
-        + TextTable.of("SHARD,START,APPLIED,PRODUCTION,LAG MS", status.shards(), shard -> List.of(shard.shard(), shard.startPosition(), shard.appliedPosition(), shard.productionPosition(), shard.lagMs()));
+    return "%s is %s, with %s misfit rows and %s rows of its own.\n"
+            .formatted(
+                status.name(),
+                Words.name(status.state()),
+                Words.count(status.misfitRows()),
+                Words.count(status.ownRows()))
+        + TextTable.of(
+            "SHARD,START,APPLIED,PRODUCTION,LAG MS",
+            status.shards(),
+            shard ->
+                List.of(
+                    shard.shard(),
+                    shard.startPosition(),
+                    shard.appliedPosition(),
+                    shard.productionPosition(),
+                    shard.lagMs()));
   }
 
   static String misfits(Misfits listing) {
-    if (listing.misfits().isEmpty()) { return "No misfits."; }
+    if (listing.misfits().isEmpty()) {
+      return "No misfits.";
+    }
     return misfits(listing.misfits()) + more(listing.total(), listing.misfits().size());
   }
 
   static String verification(Verification result) {
-    String method = result.direct() ? "" : "Production's log no longer reaches the branch's position, so the mirror was compared with production, and the branch with the mirror.\n";
-    if (result.equal()) { return method + "Equal: " + Words.count(result.rowsChecked()) + " rows checked."; }
-    return method + Words.count(result.differenceCount()) + " rows differ.\n"
-        + TextTable.of("TABLE,SHARD,KEY,ROW IS", result.differences(), row -> List.of(row.table(), row.shard(), Json.write(row.key()), row.kind())) + more(result.differenceCount(), result.differences().size());
+    String method =
+        result.direct()
+            ? ""
+            : "Production's log no longer reaches the branch's position, so the mirror was compared with production, and the branch with the mirror.\n";
+    if (result.equal()) {
+      return method + "Equal: " + Words.count(result.rowsChecked()) + " rows checked.";
+    }
+    return method
+        + Words.count(result.differenceCount())
+        + " rows differ.\n"
+        + TextTable.of(
+            "TABLE,SHARD,KEY,ROW IS",
+            result.differences(),
+            row -> List.of(row.table(), row.shard(), Json.write(row.key()), row.kind()))
+        + more(result.differenceCount(), result.differences().size());
   }
 
   static String diff(Diff diff) {
-    return (diff.changes().isEmpty() && diff.conflicts().isEmpty() ? "-- No changes.\n" : "") + changes(diff.changes(), diff.warnings()) + conflicts(diff.conflicts());
+    return (diff.changes().isEmpty() && diff.conflicts().isEmpty() ? "-- No changes.\n" : "")
+        + changes(diff.changes(), diff.warnings())
+        + conflicts(diff.conflicts());
   }
 
   static String mergeRequest(MergeStatus merge) {
     var estimate = merge.estimate();
-    String cost = estimate.rebuiltTables().isEmpty() ? "No table needs to be rebuilt.\n"
-        : TextTable.of("REBUILDS,ROWS,DISK", estimate.rebuiltTables(), table -> List.of(table.table(), Words.count(table.rows()), Words.bytes(table.diskBytes()))) + "Expected time: " + Words.seconds(estimate.expectedSeconds()) + "\n";
+    String cost =
+        estimate.rebuiltTables().isEmpty()
+            ? "No table needs to be rebuilt.\n"
+            : TextTable.of(
+                    "REBUILDS,ROWS,DISK",
+                    estimate.rebuiltTables(),
+                    table ->
+                        List.of(
+                            table.table(),
+                            Words.count(table.rows()),
+                            Words.bytes(table.diskBytes())))
+                + "Expected time: "
+                + Words.seconds(estimate.expectedSeconds())
+                + "\n";
     return changes(merge.changes(), merge.warnings()) + "\n" + cost + merge(merge);
   }
 
   static String merge(MergeStatus merge) {
-    var text = new StringBuilder("The merge of %s is %s.".formatted(merge.branch(), merge.state() == MergeStatus.State.MERGED ? "done" : Words.name(merge.state())));
-    if (merge.rowsTotal() > 0) { text.append(" Rows copied: %s of %s.".formatted(Words.count(merge.rowsCopied()), Words.count(merge.rowsTotal()))); }
-    if (merge.swapAttempts() > 0) { text.append(String.format(Locale.ROOT, " Swap attempts: %d; longest block of a write: %.1f ms.", merge.swapAttempts(), merge.longestBlockMs())); }
-    if (!merge.waitingFor().isEmpty()) { text.append(" It waits for: ").append(String.join(", ", merge.waitingFor())).append('.'); }
-    if (merge.problem() != null) { text.append('\n').append(problem(merge.problem()).stripTrailing()); }
-    String next = switch (merge.state()) {
-      case REQUESTED -> "approve";
-      case APPROVED, BLOCKED -> "apply";
-      case READY -> merge.settled() ? "swap" : "";
-      case QUEUED, BUILDING, VERIFYING, SWAPPING, MERGED, CANCELLED, REFUSED -> "";
-    };
+    var text =
+        new StringBuilder(
+            "The merge of %s is %s."
+                .formatted(
+                    merge.branch(),
+                    merge.state() == MergeStatus.State.MERGED
+                        ? "done"
+                        : Words.name(merge.state())));
+    if (merge.rowsTotal() > 0) {
+      text.append(
+          " Rows copied: %s of %s."
+              .formatted(Words.count(merge.rowsCopied()), Words.count(merge.rowsTotal())));
+    }
+    if (merge.swapAttempts() > 0) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              " Swap attempts: %d; longest block of a write: %.1f ms.",
+              merge.swapAttempts(),
+              merge.longestBlockMs()));
+    }
+    if (!merge.waitingFor().isEmpty()) {
+      text.append(" It waits for: ").append(String.join(", ", merge.waitingFor())).append('.');
+    }
+    if (merge.problem() != null) {
+      text.append('\n').append(problem(merge.problem()).stripTrailing());
+    }
+    String next =
+        switch (merge.state()) {
+          case REQUESTED -> "approve";
+          case APPROVED, BLOCKED -> "apply";
+          case READY -> merge.settled() ? "swap" : "";
+          case QUEUED, BUILDING, VERIFYING, SWAPPING, MERGED, CANCELLED, REFUSED -> "";
+        };
     return text + (next.isEmpty() ? "" : "\nNext: anabranch merge " + next + " " + merge.branch());
   }
 
   private static String changes(List<Diff.Change> changes, List<String> warnings) {
-    return Stream.concat(changes.stream().map(change -> Words.plainLines(change.sql()).replaceAll(";$", "") + ";\n"), warnings.stream().map(warning -> "-- Warning: " + Words.plain(warning) + "\n")).collect(Collectors.joining());
+    return Stream.concat(
+            changes.stream()
+                .map(change -> Words.plainLines(change.sql()).replaceAll(";$", "") + ";\n"),
+            warnings.stream().map(warning -> "-- Warning: " + Words.plain(warning) + "\n"))
+        .collect(Collectors.joining());
   }
 
   private static String conflicts(List<Diff.Conflict> conflicts) {
-    return conflicts.stream().map(conflict -> "\nConflict in " + Words.plain(conflict.object()) + ": " + Words.plain(conflict.reason()) + "\n"
-        + TextTable.of("BASE,PRODUCTION,BRANCH", List.of(conflict), sides -> List.of(sides.base(), sides.production(), sides.branch())).indent(2) + Words.plain(conflict.advice()).indent(2)).collect(Collectors.joining());
+    return conflicts.stream()
+        .map(conflict ->
+            "\nConflict in "
+                + Words.plain(conflict.object())
+                + ": "
+                + Words.plain(conflict.reason())
+                + "\n"
+                + TextTable.of(
+                        "BASE,PRODUCTION,BRANCH",
+                        List.of(conflict),
+                        sides -> List.of(sides.base(), sides.production(), sides.branch()))
+                    .indent(2)
+                + Words.plain(conflict.advice()).indent(2))
+        .collect(Collectors.joining());
   }
 
-  private static String misfits(List<Misfits.Misfit> misfits) { return TextTable.of("TABLE,SHARD,KEY,REASON", misfits, row -> List.of(row.table(), row.shard(), Json.write(row.key()), row.reason())); }
+  private static String misfits(List<Misfits.Misfit> misfits) {
+    return TextTable.of(
+        "TABLE,SHARD,KEY,REASON",
+        misfits,
+        row -> List.of(row.table(), row.shard(), Json.write(row.key()), row.reason()));
+  }
 
-  private static String more(long total, int shown) { return total > shown ? "... and " + Words.count(total - shown) + " more" : ""; }
+  private static String more(long total, int shown) {
+    return total > shown ? "... and " + Words.count(total - shown) + " more" : "";
+  }
 }

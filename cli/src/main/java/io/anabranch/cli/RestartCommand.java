@@ -1,36 +1,53 @@
 package io.anabranch.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.ClusterStatus;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
-import io.anabranch.cli.local.LocalCluster;
-import java.util.Map;
-import io.anabranch.cli.local.Monitors;
+import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.cli.local.LocalCluster;
+import io.anabranch.cli.local.Monitors;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-/** A rolling restart, which touches a node only while all the others are up. */
-@Command(name = "restart", description = "Restart nodes one at a time, each only while all the others are up.")
-final class RestartCommand extends Subcommand implements Callable<Integer> {
-  @Parameters(paramLabel = "ID", description = "Default: every node.") List<String> ids = new ArrayList<>();
 
-  @Option(names = "--with", paramLabel = "COMMAND", description = "For a cluster of many machines: a shell command that restarts the node NODE_ID on NODE_HOST, which are in its environment.")
+/** A rolling restart, which touches a node only while all the others are up. */
+@Command(
+    name = "restart",
+    description = "Restart nodes one at a time, each only while all the others are up.")
+final class RestartCommand extends Subcommand implements Callable<Integer> {
+  @Parameters(paramLabel = "ID", description = "Default: every node.")
+  List<String> ids = new ArrayList<>();
+
+  @Option(
+      names = "--with",
+      paramLabel = "COMMAND",
+      description =
+          "For a cluster of many machines: a shell command that restarts the node NODE_ID on NODE_HOST, which are in its environment.")
   @Nullable String command;
 
-  @Option(names = "--patience", paramLabel = "TIME", description = "How long a node may take to catch up. Default: 10m.") Duration patience = Duration.ofMinutes(10);
+  @Option(
+      names = "--patience",
+      paramLabel = "TIME",
+      description = "How long a node may take to catch up. Default: 10m.")
+  Duration patience = Duration.ofMinutes(10);
 
-  @Override public Integer call() throws IOException, InterruptedException {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
     ClusterConfig config = tool.config();
     var monitors = new Monitors(config);
-    List<NodeConfig> nodes = ids.isEmpty() ? config.nodes() : ids.stream().map(config::node).toList();
+    List<NodeConfig> nodes =
+        ids.isEmpty() ? config.nodes() : ids.stream().map(config::node).toList();
     for (NodeConfig node : nodes) {
-      monitors.await(config.nodes().stream().filter(other -> !other.equals(node)).toList(), ClusterStatus.Node::up, patience);
+      monitors.await(
+          config.nodes().stream().filter(other -> !other.equals(node)).toList(),
+          ClusterStatus.Node::up,
+          patience);
       long before = monitors.status(node).pid();
       System.err.println("Restarting " + node.id());
       restart(config, node);
@@ -40,15 +57,26 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
     return ExitCode.DONE;
   }
 
-  private void restart(ClusterConfig config, NodeConfig node) throws IOException, InterruptedException {
+  private void restart(ClusterConfig config, NodeConfig node)
+      throws IOException, InterruptedException {
     if (command == null) {
       new LocalCluster(config).restart(node);
       return;
     }
-    var builder = new ProcessBuilder("sh", "-c", command).redirectErrorStream(true).redirectInput(ProcessBuilder.Redirect.INHERIT);
+    var builder =
+        new ProcessBuilder("sh", "-c", command)
+            .redirectErrorStream(true)
+            .redirectInput(ProcessBuilder.Redirect.INHERIT);
     builder.environment().putAll(Map.of("NODE_ID", node.id(), "NODE_HOST", node.host()));
     Process process = builder.start();
     process.getInputStream().transferTo(System.err);
-    if (process.waitFor() != 0) { throw new IOException("the command for " + node.id() + " exited with " + process.exitValue() + "; no later node was touched"); }
+    if (process.waitFor() != 0) {
+      throw new IOException(
+          "the command for "
+              + node.id()
+              + " exited with "
+              + process.exitValue()
+              + "; no later node was touched");
+    }
   }
 }

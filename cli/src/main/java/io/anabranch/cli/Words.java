@@ -1,34 +1,46 @@
 package io.anabranch.cli;
 
-import java.util.stream.Collectors;
 import io.anabranch.api.config.ConfigException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
 /** Numbers, sizes and times as people read and write them. */
 final class Words {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,6})([smhd])");
 
   private Words() {}
 
-  static String name(Enum<?> constant) { return constant.name().toLowerCase(Locale.ROOT); }
+  static String name(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
 
-  static String count(long count) { return String.format(Locale.ROOT, "%,d", count); }
+  static String count(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
 
   static String bytes(long bytes) {
     int unit = Math.min((63 - Long.numberOfLeadingZeros(bytes | 1)) / 10, 4);
-    return unit == 0 ? bytes + " B" : String.format(Locale.ROOT, "%.1f %cB", bytes / Math.pow(1024, unit), "KMGT".charAt(unit - 1));
+    return unit == 0
+        ? bytes + " B"
+        : String.format(
+            Locale.ROOT, "%.1f %cB", bytes / Math.pow(1024, unit), "KMGT".charAt(unit - 1));
   }
 
   static String seconds(double seconds) {
     var time = Duration.ofSeconds((long) Math.ceil(seconds));
-    if (time.toHours() > 0) { return time.toHours() + " h " + time.toMinutesPart() + " min"; }
+    if (time.toHours() > 0) {
+      return time.toHours() + " h " + time.toMinutesPart() + " min";
+    }
     return (time.toMinutes() > 0 ? time.toMinutes() + " min " : "") + time.toSecondsPart() + " s";
   }
 
   static Duration parseDuration(String text) {
     var parts = DURATION.matcher(text);
-    if (!parts.matches()) { throw new ConfigException("'" + text + "' is not a time, such as 90s, 30m, 12h or 7d"); }
+    if (!parts.matches()) {
+      throw new ConfigException("'" + text + "' is not a time, such as 90s, 30m, 12h or 7d");
+    }
     long count = Long.parseLong(parts.group(1));
     return switch (parts.group(2)) {
       case "s" -> Duration.ofSeconds(count);
@@ -39,7 +51,11 @@ final class Words {
   }
 
   /** Keeps users' text from moving a terminal's cursor or faking a line. */
-  static String plain(String text) { return text.replaceAll("\\R", " ").replaceAll("\\p{Cc}", "?"); }
+  static String plain(String text) {
+    return text.replaceAll("\\R", " ").replaceAll("\\p{Cc}", "?");
+  }
 
-  static String plainLines(String text) { return text.lines().map(Words::plain).collect(Collectors.joining("\n")); }
+  static String plainLines(String text) {
+    return text.lines().map(Words::plain).collect(Collectors.joining("\n"));
+  }
 }

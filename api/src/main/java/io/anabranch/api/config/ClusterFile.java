@@ -114,6 +114,11 @@ public record ClusterFile(
     }
   }
 
+  /** Does the slow part of the first read ahead of it. */
+  public static void warmUp() {
+    MAPPER.readerFor(ClusterFile.class);
+  }
+
   public static ClusterFile read(Path file) {
     try {
       return MAPPER.readValue(Files.readString(file), ClusterFile.class);

@@ -1,30 +1,31 @@
 package io.anabranch.cli.local;
 
-import io.anabranch.api.config.ClusterConfig;
-import io.anabranch.node.ClusterCredentials;
 import io.anabranch.api.ClusterStatus;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import io.anabranch.net.tls.Credentials;
-import java.time.Duration;
-import java.io.IOException;
 import io.anabranch.api.Json;
-import java.util.List;
+import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.anabranch.node.Placement;
-import java.util.function.Predicate;
 import io.anabranch.base.Secrets;
-import java.nio.charset.StandardCharsets;
 import io.anabranch.net.Topology;
-import java.io.UncheckedIOException;
+import io.anabranch.net.tls.Credentials;
+import io.anabranch.node.ClusterCredentials;
+import io.anabranch.node.Placement;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
 /** Asks each node of a cluster file for its state, which works while the catalog is down. */
 public final class Monitors {
   static final String NOT_RUNNING = "not running";
@@ -42,50 +43,91 @@ public final class Monitors {
     topology = Placement.of(config);
     try {
       token = Secrets.read(config.credentials().resolve(ClusterCredentials.MONITOR_TOKEN));
-      tls = config.nodes().stream().anyMatch(NodeConfig::needsTls) ? Credentials.trusting(config.credentials().resolve(Credentials.AUTHORITY_FILE)) : null;
+      tls =
+          config.nodes().stream().anyMatch(NodeConfig::needsTls)
+              ? Credentials.trusting(config.credentials().resolve(Credentials.AUTHORITY_FILE))
+              : null;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  public ClusterStatus status() { return new ClusterStatus(status(config.nodes())); }
+  public ClusterStatus status() {
+    return new ClusterStatus(status(config.nodes()));
+  }
 
   public ClusterStatus.Node status(NodeConfig node) {
     try {
       return ask(node);
     } catch (IOException e) {
       long pid = new NodeProcess(config, node).find().map(ProcessHandle::pid).orElse(0L);
-      List<Integer> shards = node.role() == ClusterStatus.NodeRole.CATALOG ? List.of(0) : Placement.shardsOn(node, topology);
-      return new ClusterStatus.Node(node.id(), node.cluster(), node.role(), pid, node.dataDir().toString(), false, shards.stream().map(shard -> new ClusterStatus.Replica(shard, false)).toList(),
+      List<Integer> shards =
+          node.role() == ClusterStatus.NodeRole.CATALOG
+              ? List.of(0)
+              : Placement.shardsOn(node, topology);
+      return new ClusterStatus.Node(
+          node.id(),
+          node.cluster(),
+          node.role(),
+          pid,
+          node.dataDir().toString(),
+          false,
+          shards.stream().map(shard -> new ClusterStatus.Replica(shard, false)).toList(),
           pid == 0 && NodeConfig.isLoopback(node.host()) ? NOT_RUNNING : NOT_ANSWERING);
     }
   }
 
   /** Waits until the condition holds for all the nodes at once, and returns their states. */
-  public List<ClusterStatus.Node> await(List<NodeConfig> nodes, Predicate<ClusterStatus.Node> condition, Duration patience) throws IOException {
+  public List<ClusterStatus.Node> await(
+      List<NodeConfig> nodes, Predicate<ClusterStatus.Node> condition, Duration patience)
+      throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
     while (true) {
       List<ClusterStatus.Node> states = status(nodes);
       List<ClusterStatus.Node> late = states.stream().filter(condition.negate()).toList();
-      if (late.isEmpty()) { return states; }
+      if (late.isEmpty()) {
+        return states;
+      }
       if (System.nanoTime() - deadline > 0) {
-        throw new IOException("still waiting after " + patience.toSeconds() + " s for:" + late.stream().map(node -> "\n  " + node.id() + ": " + Objects.requireNonNullElse(node.problem(), "up")).collect(Collectors.joining()));
+        throw new IOException(
+            "still waiting after "
+                + patience.toSeconds()
+                + " s for:"
+                + late.stream()
+                    .map(node ->
+                        "\n  "
+                            + node.id()
+                            + ": "
+                            + Objects.requireNonNullElse(node.problem(), "up"))
+                    .collect(Collectors.joining()));
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }
 
   private List<ClusterStatus.Node> status(List<NodeConfig> nodes) {
-    return nodes.stream().map(node -> CompletableFuture.supplyAsync(() -> status(node), Thread::startVirtualThread)).toList().stream().map(CompletableFuture::join).toList();
+    return nodes.stream()
+        .map(node -> CompletableFuture.supplyAsync(() -> status(node), Thread::startVirtualThread))
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .toList();
   }
 
   private ClusterStatus.Node ask(NodeConfig node) throws IOException {
-    var http = (HttpURLConnection) node.monitorUrl().resolve("/status").toURL().openConnection(Proxy.NO_PROXY);
-    if (tls != null && http instanceof HttpsURLConnection https) { https.setSSLSocketFactory(tls.getSocketFactory()); }
+    var http =
+        (HttpURLConnection)
+            node.monitorUrl().resolve("/status").toURL().openConnection(Proxy.NO_PROXY);
+    if (tls != null && http instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(tls.getSocketFactory());
+    }
     http.setConnectTimeout(TIMEOUT_MILLIS);
     http.setReadTimeout(TIMEOUT_MILLIS);
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", "Bearer " + token);
-    try (InputStream in = http.getInputStream()) { return Json.readAnswer(ClusterStatus.Node.class, new String(in.readAllBytes(), StandardCharsets.UTF_8)); }
+    try (InputStream in = http.getInputStream()) {
+      return Json.readAnswer(
+          ClusterStatus.Node.class, new String(in.readAllBytes(), StandardCharsets.UTF_8));
+    }
   }
 }

@@ -1,27 +1,32 @@
 package io.anabranch.cli.local;
 
-import java.util.ArrayList;
 import io.anabranch.api.config.ClusterConfig;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.anabranch.base.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import io.anabranch.node.Memory;
 import io.anabranch.api.config.NodeConfig;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.node.Memory;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** The process of one local node, which outlives the command that starts it. */
 final class NodeProcess {
   private static final long LARGEST_LOG_BYTES = 64 << 20;
   private static final int LOG_LINES_SHOWN = 8;
-  /** Job control gives the node a process group of its own, out of reach of the terminal's Ctrl-C. */
-  private static final String DETACH = "set -m; log=$1; shift; nohup \"$@\" >>\"$log\" 2>&1 </dev/null & echo $!";
+
+  /**
+   * Job control gives the node a process group of its own, out of reach of the terminal's Ctrl-C.
+   */
+  private static final String DETACH =
+      "set -m; log=$1; shift; nohup \"$@\" >>\"$log\" 2>&1 </dev/null & echo $!";
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -35,11 +40,15 @@ final class NodeProcess {
     log = cluster.file().resolveSibling("logs").resolve(node.id() + ".log");
   }
 
-  /** Finds the running process. Its arguments rule out a zombie, and a stranger with a reused id. */
+  /**
+   * Finds the running process. Its arguments rule out a zombie, and a stranger with a reused id.
+   */
   Optional<ProcessHandle> find() {
     try {
       String pid = Files.exists(pidFile) ? Files.readString(pidFile).strip() : "";
-      return pid.isEmpty() ? Optional.empty() : ProcessHandle.of(Long.parseLong(pid)).filter(this::runsThisNode);
+      return pid.isEmpty()
+          ? Optional.empty()
+          : ProcessHandle.of(Long.parseLong(pid)).filter(this::runsThisNode);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -48,17 +57,40 @@ final class NodeProcess {
   void start(List<String> moreArguments) throws IOException {
     DurableFiles.createFolder(cluster.file().resolveSibling("run"));
     DurableFiles.createFolder(cluster.file().resolveSibling("logs"));
-    if (Files.exists(log) && Files.size(log) > LARGEST_LOG_BYTES) { Files.move(log, log.resolveSibling(node.id() + ".log.1"), StandardCopyOption.REPLACE_EXISTING); }
-    var command = new ArrayList<>(List.of("bash", "-c", DETACH, "anabranch", log.toString(), Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+    if (Files.exists(log) && Files.size(log) > LARGEST_LOG_BYTES) {
+      Files.move(
+          log, log.resolveSibling(node.id() + ".log.1"), StandardCopyOption.REPLACE_EXISTING);
+    }
+    var command =
+        new ArrayList<>(
+            List.of(
+                "bash",
+                "-c",
+                DETACH,
+                "anabranch",
+                log.toString(),
+                Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(Memory.javaOptions(node));
-    Stream.of(System.getenv().getOrDefault("ANABRANCH_JAVA_OPTIONS", "").split("\\s+")).filter(option -> !option.isEmpty()).forEach(command::add);
+    Stream.of(System.getenv().getOrDefault("ANABRANCH_JAVA_OPTIONS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
     // The launcher sees this in the process list, and keeps the build that the node runs from.
     command.add("-Danabranch.lib=" + System.getProperty("anabranch.lib", ""));
     command.addAll(List.of("io.anabranch.cli.Main", "node"));
     command.addAll(identifyingArguments());
     command.addAll(moreArguments);
-    var builder = new ProcessBuilder(command).directory(cluster.file().resolveSibling("logs").toFile()).redirectError(ProcessBuilder.Redirect.DISCARD).redirectOutput(pidFile.toFile());
-    builder.environment().put("CLASSPATH", Stream.of(System.getProperty("java.class.path").split(":")).map(entry -> Path.of(entry).toAbsolutePath().toString()).collect(Collectors.joining(":")));
+    var builder =
+        new ProcessBuilder(command)
+            .directory(cluster.file().resolveSibling("logs").toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .redirectOutput(pidFile.toFile());
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            Stream.of(System.getProperty("java.class.path").split(":"))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(":")));
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     builder.environment().remove("ANABRANCH_TOKEN");
     builder.start().onExit().join();
@@ -67,18 +99,30 @@ final class NodeProcess {
   /** Returns the end of the log, to explain an exit. */
   String lastWords() {
     try {
-      List<String> lines = new String(Files.readAllBytes(log), StandardCharsets.UTF_8).lines().filter(line -> !line.startsWith("\t")).toList();
-      return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size())).indent(2) + "See " + log;
+      List<String> lines =
+          new String(Files.readAllBytes(log), StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> !line.startsWith("\t"))
+              .toList();
+      return String.join(
+                  "\n", lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size()))
+              .indent(2)
+          + "See "
+          + log;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private List<String> identifyingArguments() throws IOException { return List.of("--config", cluster.file().toRealPath().toString(), "--id", node.id()); }
+  private List<String> identifyingArguments() throws IOException {
+    return List.of("--config", cluster.file().toRealPath().toString(), "--id", node.id());
+  }
 
   private boolean runsThisNode(ProcessHandle process) {
     try {
-      return Collections.indexOfSubList(List.of(process.info().arguments().orElse(new String[0])), identifyingArguments()) >= 0;
+      return Collections.indexOfSubList(
+              List.of(process.info().arguments().orElse(new String[0])), identifyingArguments())
+          >= 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

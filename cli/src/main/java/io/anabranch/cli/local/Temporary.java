@@ -2,22 +2,22 @@ package io.anabranch.cli.local;
 
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.config.ClusterConfig;
-import io.anabranch.node.ClusterCredentials;
 import io.anabranch.api.config.CommandContext;
-import io.anabranch.base.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.anabranch.api.config.NodeConfig;
-import java.nio.file.Path;
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Secrets;
+import io.anabranch.node.ClusterCredentials;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
+
 /** A local cluster for one run of the demo or the benchmark, which leaves nothing behind. */
 public final class Temporary implements CommandContext.TemporaryCluster {
   /** Below the ports that Linux hands to outgoing connections. */
   private static final int FIRST_PORT = 2_000;
+
   private static final int LAST_PORT = 9_000;
   private static final int ATTEMPTS = 20;
 
@@ -32,7 +32,10 @@ public final class Temporary implements CommandContext.TemporaryCluster {
   public static Temporary start(int shards, int replicas, int nodes) {
     try {
       // Unlike /tmp, /var/tmp is on a disk, where fsync means something.
-      var cluster = new Temporary(Files.createTempDirectory(Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), "anabranch-"));
+      var cluster =
+          new Temporary(
+              Files.createTempDirectory(
+                  Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), "anabranch-"));
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       LocalCluster.up(cluster.folder, cluster.onFreePorts(shards, replicas, nodes));
       return cluster;
@@ -41,30 +44,53 @@ public final class Temporary implements CommandContext.TemporaryCluster {
     }
   }
 
-  @Override public ApiClient client() {
+  @Override
+  public ApiClient client() {
     ClusterConfig config = ClusterConfig.read(file);
     try {
-      return new ApiClient(config.catalogNodes().stream().map(NodeConfig::apiUrl).toList(), Secrets.read(config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN)), null);
+      return new ApiClient(
+          config.catalogNodes().stream().map(NodeConfig::apiUrl).toList(),
+          Secrets.read(config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN)),
+          null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  @Override public Path folder() { return folder; }
+  @Override
+  public Path folder() {
+    return folder;
+  }
 
-  @Override public synchronized void close() {
-    if (Files.exists(file)) { new LocalCluster(ClusterConfig.read(file)).kill(); }
-    try { DurableFiles.delete(folder); } catch (IOException e) { throw new UncheckedIOException(e); }
+  @Override
+  public synchronized void close() {
+    if (Files.exists(file)) {
+      new LocalCluster(ClusterConfig.read(file)).kill();
+    }
+    try {
+      DurableFiles.delete(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Shape onFreePorts(int shards, int replicas, int nodes) throws IOException {
     for (int attempt = 1; ; attempt++) {
-      var shape = new Shape(shards, replicas, nodes, ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT), null, null);
+      var shape =
+          new Shape(
+              shards,
+              replicas,
+              nodes,
+              ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT),
+              null,
+              null);
       try {
         LocalCluster.requireFreePorts(shape.toFile().resolve(file));
         return shape;
       } catch (IOException taken) {
-        if (attempt == ATTEMPTS) { throw taken; }
+        if (attempt == ATTEMPTS) {
+          throw taken;
+        }
       }
     }
   }
