@@ -14,5 +14,11 @@
       <artifactId>anabranch-shard</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-merge</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

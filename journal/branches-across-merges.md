@@ -37,3 +37,9 @@ Each looked safe until it was written down.
 Tombstones in the branch's own key space are simpler. But after a new primary key, an own row and the production row that
 it replaced can have different new keys, and the production row would come back. So the overlay is ordinary tables, plus a
 set of hidden production keys.
+
+## A bug that a test found
+
+Widening an integer changes no stored byte, and the planner first treated "same bytes" as "same table". Production then kept
+its root across the swap, an older branch kept reading it, and showed 5,000,000,000 in an `integer` column. A table is now
+the same only if its layout is.

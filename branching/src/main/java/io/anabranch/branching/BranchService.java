@@ -190,7 +190,18 @@ final class BranchService {
     if (branch == null) {
       return _ ->
           new BranchRequests.BranchReport(
-              entry.id(), BranchRequests.Feeding.AWAITING_CUT, 0, 0, 0, 0, production, 0, 0, 0);
+              entry.id(),
+              entry.order() != null
+                  ? BranchRequests.Feeding.AWAITING_CUT
+                  : BranchRequests.Feeding.CATCHING_UP,
+              0,
+              0,
+              0,
+              0,
+              production,
+              0,
+              0,
+              0);
     }
     LogTail applied = host.data().applied(branch);
     long lagMillis = freshness.lagMillis(applied, branch.hold() == null);

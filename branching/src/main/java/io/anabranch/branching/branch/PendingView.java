@@ -126,7 +126,7 @@ final class PendingView {
       TableChange.Altered change, OverlaidReader reader, Predicate<Misfit> report) {
     Table table = change.after();
     boolean newKey = !Translator.keepsKey(change.rows());
-    boolean sameRows = Translator.isIdentity(change.rows());
+    boolean sameRows = change.rows().isIdentity();
     Map<Index, EntryEncoder> uniques = new LinkedHashMap<>();
     table.indexes().stream()
         .filter(index -> index.unique() && !(sameRows && change.before().indexes().contains(index)))

@@ -21,6 +21,7 @@ import java.util.List;
  * loop.
  */
 public final class ProductionLink {
+  private static final Duration PAGE_PATIENCE = Duration.ofSeconds(4);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
   private final Transport transport;
   private final Scheduler scheduler;
@@ -47,7 +48,12 @@ public final class ProductionLink {
 
   /** Reads the change log, with an oversized entry put together again. */
   public FeedRequests.LogPage readLog(long from, Duration wait) {
-    FeedRequests.LogPage page = ask(new FeedRequests.ReadLog(from, 0, (int) wait.toMillis()));
+    FeedRequests.LogPage page =
+        scheduler.await(
+            router.call(
+                shard,
+                new FeedRequests.ReadLog(from, 0, (int) wait.toMillis()),
+                wait.plus(PAGE_PATIENCE)));
     if (page.bytesLeft() == 0) {
       return page;
     }

@@ -12,7 +12,6 @@ import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,12 +61,7 @@ public final class SeedCopier implements AutoCloseable {
     serving =
         transfer.serve(
             Set.of(NodeKind.BRANCH_SHARD),
-            id ->
-                Optional.ofNullable(folders.get(id))
-                    .map(folder ->
-                        Files.exists(folder)
-                            ? folder
-                            : FileTransfer.partial(folder).resolve("whole")));
+            id -> Optional.ofNullable(folders.get(id)).map(FileTransfer::finishedFiles));
   }
 
   /** Starts or stops copying, to match the replicated state. For the loop. */

@@ -33,7 +33,7 @@ public final class Placer {
   /** Places a table whose rows are stored in its own layout. */
   public Placement stored(Table source, TreeId sourceRows, Table target, RowMapping mapping) {
     TreeId rows =
-        Translator.isIdentity(mapping)
+        mapping.isIdentity()
             ? sourceRows
             : derive.apply(new TreeDef.Rows(sourceRows, null, mapping));
     return place(source, target, mapping, rows, UnaryOperator.identity());
@@ -41,7 +41,7 @@ public final class Placer {
 
   /** Places a table that is translated from its source's rows on each read. */
   public Placement projected(Table source, TreeId sourceRows, Table target, RowMapping mapping) {
-    Map<ColumnId, Expr> values = values(mapping);
+    Map<ColumnId, Expr> values = mapping.valuesById();
     return place(source, target, mapping, sourceRows, expr -> Exprs.substitute(expr, values));
   }
 
@@ -69,7 +69,7 @@ public final class Placer {
           index.id(),
           derive.apply(new TreeDef.Entries(rows, null, parts, predicate, index.unique())));
     }
-    Map<ColumnId, Expr> values = values(mapping);
+    Map<ColumnId, Expr> values = mapping.valuesById();
     List<Placement.Guard> guards = new ArrayList<>();
     for (Column column : target.columns()) {
       if (column.notNull() && !neverNull(Objects.requireNonNull(values.get(column.id())), source)) {
@@ -107,13 +107,5 @@ public final class Placer {
           cast.operand().type().kind() != Type.Kind.JSONB && neverNull(cast.operand(), source);
       default -> false;
     };
-  }
-
-  private static Map<ColumnId, Expr> values(RowMapping mapping) {
-    Map<ColumnId, Expr> values = new HashMap<>();
-    for (int i = 0; i < mapping.values().size(); i++) {
-      values.put(mapping.to().fields().get(i).id(), mapping.values().get(i));
-    }
-    return values;
   }
 }

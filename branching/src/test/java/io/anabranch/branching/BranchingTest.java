@@ -1,0 +1,218 @@
+package io.anabranch.branching;
+
+import static io.anabranch.branching.ShardPair.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a branch holds as production, its own edits and other merges move under it. */
+final class BranchingTest {
+  private ShardPair pair;
+  private DatabaseId branch;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    pair = new ShardPair(folder);
+    pair.ddl(
+        PRODUCTION,
+        "CREATE TABLE t (k int PRIMARY KEY, n int NOT NULL, v text); CREATE INDEX by_n ON t (n)");
+    pair.put(PRODUCTION, "1,30,a", "2,20,b", "3,10,c");
+    branch = pair.branch();
+  }
+
+  @AfterEach
+  void stop() {
+    pair.close();
+  }
+
+  private void assertHolds(DatabaseId id, String... rows) {
+    if (pair.feeding(id) != Feeding.PAUSED) {
+      pair.await(id);
+    }
+    assertThat(pair.rows(id)).containsExactly(rows);
+    assertThat(pair.verify(id).differences()).isEmpty();
+  }
+
+  private void mergeOther(String ddl) {
+    DatabaseId other = pair.branch();
+    assertThat(pair.ddl(other, ddl)).isEmpty();
+    pair.merge(other);
+    pair.await(other);
+    assertThat(pair.rows(other)).isEqualTo(pair.rows(PRODUCTION));
+    pair.drop(other);
+  }
+
+  private List<String> differences(DatabaseId id) {
+    return pair.verify(id).differences().stream()
+        .map(row -> row.key().getFirst().text() + " " + row.kind())
+        .toList();
+  }
+
+  @Test
+  void verifyFindsAMissingAnExtraAndAChangedRow() {
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint");
+    pair.plant("1,30,a", false);
+    pair.plant("2,21,b", true);
+    pair.plant("9,90,z", true);
+    assertThat(differences(branch)).containsExactly("1 MISSING", "2 CHANGED", "9 EXTRA");
+  }
+
+  @Test
+  void verifyTakesProductionBackToAPausedBranch() {
+    pair.plant("2,21,b", true);
+    pair.pause(branch);
+    pair.put(PRODUCTION, "1,31,a", "4,40,d");
+    pair.delete(PRODUCTION, "3,10,c");
+    assertThat(pair.verify(branch).direct()).isTrue();
+    assertThat(differences(branch)).containsExactly("2 CHANGED");
+  }
+
+  @Test
+  void ownRowsStandOverAMovingBase() {
+    pair.put(branch, "2,5,own", "7,25,own");
+    pair.delete(branch, "3,10,c");
+    pair.put(PRODUCTION, "2,99,x", "3,98,x", "7,97,x", "8,1,x");
+    assertHolds(branch, "1,30,a", "2,5,own", "7,25,own", "8,1,x");
+    assertThat(pair.rowsByIndex(branch, "by_n"))
+        .containsExactly("8,1,x", "2,5,own", "7,25,own", "1,30,a");
+    assertThat(pair.rows(PRODUCTION)).noneMatch(row -> row.contains("own"));
+    pair.reset(branch);
+    assertThat(pair.rows(branch)).isEqualTo(pair.rows(PRODUCTION));
+  }
+
+  @Test
+  void misfitsComeAndGoWithProductionsRows() {
+    pair.ddl(
+        branch, "ALTER TABLE t ALTER n TYPE smallint, ALTER v SET NOT NULL, ADD CHECK (n > 0)");
+    pair.put(PRODUCTION, "4,70000,d", "5,-1,null");
+    assertHolds(branch, "1,30,a", "2,20,b", "3,10,c", "5,-1,null");
+    assertThat(pair.misfits(branch)).containsExactly("4 22003", "5 23502");
+    assertThat(pair.ask(new BranchRequests.Await(branch, 0, 0)).misfitRows()).isEqualTo(2);
+    assertThat(pair.ddl(branch, "ALTER TABLE t ADD x int")).isEmpty();
+    pair.put(PRODUCTION, "4,7,d");
+    pair.delete(PRODUCTION, "5,-1,null");
+    assertHolds(branch, "1,30,a,null", "2,20,b,null", "3,10,c,null", "4,7,d,null");
+    assertThat(pair.misfits(branch)).isEmpty();
+  }
+
+  @Test
+  void ddlIsJudgedByTheRowsThatShow() {
+    pair.put(PRODUCTION, "4,40,null");
+    pair.await(branch);
+    assertThat(pair.ddl(branch, "ALTER TABLE t ALTER v SET NOT NULL")).hasSize(1);
+    pair.put(branch, "4,40,fixed");
+    assertThat(pair.ddl(branch, "ALTER TABLE t ALTER v SET NOT NULL")).isEmpty();
+    assertThat(pair.misfits(branch)).containsExactly("4 23502");
+  }
+
+  @Test
+  void aReplacedRowStaysHiddenThroughANewKeyAndItsMerge() {
+    pair.put(branch, "2,5,own");
+    pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (n, k)");
+    pair.put(PRODUCTION, "2,21,x");
+    pair.await(branch);
+    pair.delete(branch, "3,10,c");
+    assertHolds(branch, "2,5,own", "1,30,a");
+    pair.merge(branch);
+    assertHolds(branch, "2,5,own", "1,30,a");
+  }
+
+  @Test
+  void aPausedBranchCanBeAlteredAndResumed() {
+    pair.pause(branch);
+    pair.put(PRODUCTION, "1,31,x", "4,40,x");
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint USING n * 2; CREATE INDEX by_v ON t (v)");
+    assertHolds(branch, "1,60,a", "2,40,b", "3,20,c");
+    pair.resume(branch);
+    assertHolds(branch, "1,62,x", "2,40,b", "3,20,c", "4,80,x");
+  }
+
+  @Test
+  void aMergeAdoptsTheBranchsTableAndOthersKeepTheOldOne() {
+    DatabaseId renamed = pair.branch();
+    pair.ddl(renamed, "ALTER TABLE t RENAME v TO w");
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint");
+    Set<TreeId> before = pair.trees();
+    pair.merge(branch);
+    assertThat(before).containsAll(pair.trees());
+    pair.put(PRODUCTION, "4,5000000000,d", "1,31,x");
+    assertHolds(branch, "1,31,x", "2,20,b", "3,10,c", "4,5000000000,d");
+    assertHolds(renamed, "1,31,x", "2,20,b", "3,10,c");
+    assertThat(pair.misfits(renamed)).containsExactly("4 22003");
+  }
+
+  @Test
+  void aBranchThatDroppedAColumnKeepsRowsThatOutgrowIt() {
+    pair.ddl(branch, "ALTER TABLE t DROP n; CREATE INDEX by_v ON t (v)");
+    mergeOther("ALTER TABLE t ALTER n TYPE bigint");
+    pair.put(PRODUCTION, "4,5000000000,d");
+    assertHolds(branch, "1,a", "2,b", "3,c", "4,d");
+  }
+
+  @Test
+  void aDroppedColumnReadsAsNullAndADroppedConstraintIsStillWatched() {
+    mergeOther("ALTER TABLE t DROP v, ALTER n DROP NOT NULL");
+    pair.put(PRODUCTION, "4,null");
+    assertHolds(branch, "1,30,null", "2,20,null", "3,10,null", "4,null,null");
+    assertThat(pair.misfits(branch)).containsExactly("4 23502");
+  }
+
+  @Test
+  void rewrittenValuesHoldABranchUntilItsRebase() {
+    pair.put(branch, "2,5,own");
+    mergeOther("ALTER TABLE t ALTER n TYPE bigint USING n * 100");
+    pair.put(PRODUCTION, "4,7,d");
+    assertThat(pair.feeding(branch)).isEqualTo(Feeding.NEEDS_REBASE);
+    assertThat(pair.rows(branch)).containsExactly("1,30,a", "2,5,own", "3,10,c");
+    assertThat(pair.verify(branch))
+        .matches(result -> !result.direct() && result.differenceCount() == 0);
+    pair.rebase(branch);
+    assertHolds(branch, "1,3000,a", "2,500,own", "3,1000,c", "4,7,d");
+  }
+
+  @Test
+  void aPausedBranchOutlivesAMergeAndCanRebase() {
+    pair.pause(branch);
+    mergeOther("ALTER TABLE t ALTER n TYPE bigint USING n + 1");
+    pair.put(PRODUCTION, "1,0,x");
+    assertHolds(branch, "1,30,a", "2,20,b", "3,10,c");
+    pair.rebase(branch);
+    assertHolds(branch, "1,31,a", "2,21,b", "3,11,c");
+    pair.resume(branch);
+    assertHolds(branch, "1,0,x", "2,21,b", "3,11,c");
+  }
+
+  @Test
+  void aMirrorThatFallsOffTheLogIsSeededAgain() {
+    DatabaseId paused = pair.branch();
+    pair.pause(paused);
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint USING n * 2");
+    pair.put(branch, "2,5,own");
+    pair.outrunMirror(() -> {
+      pair.put(PRODUCTION, "1,31,x");
+      pair.ddl(PRODUCTION, "ALTER TABLE t ADD z int");
+      pair.put(PRODUCTION, "4,40,d,1");
+    });
+    assertHolds(branch, "1,62,x", "2,5,own", "3,20,c", "4,80,d");
+    assertHolds(paused, "1,30,a", "2,20,b", "3,10,c");
+  }
+
+  @Test
+  void droppingABranchFreesItsTrees() {
+    Set<TreeId> before = pair.trees();
+    DatabaseId other = pair.branch();
+    pair.ddl(other, "ALTER TABLE t ALTER n TYPE bigint");
+    pair.drop(other);
+    assertThat(pair.trees()).isEqualTo(before);
+  }
+}

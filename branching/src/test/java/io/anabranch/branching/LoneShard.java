@@ -1,0 +1,163 @@
+package io.anabranch.branching;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.store.Batch;
+import io.anabranch.store.BuildProgress;
+import io.anabranch.store.Storage;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A shard of one replica with no Raft log, so that a test can drive a role and reach into its
+ * store.
+ */
+final class LoneShard implements ShardHost, AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(2);
+  private final Scheduler scheduler;
+  private final Path folder;
+  private final Loop loop;
+  private final Store store;
+  final ShardRole role;
+
+  LoneShard(
+      Scheduler scheduler, Storage storage, Path folder, Function<ShardHost, ShardRole> roles) {
+    this.scheduler = scheduler;
+    this.folder = folder;
+    loop = scheduler.loop("shard");
+    store = storage.open(folder.resolve("store"), loop);
+    role = roles.apply(this);
+    run(() -> {
+      role.load();
+      role.startLeading();
+    });
+  }
+
+  <T> T get(Supplier<T> task) {
+    return scheduler.await(
+        CompletableFuture.supplyAsync(task, loop).orTimeout(30, TimeUnit.SECONDS));
+  }
+
+  void run(Runnable task) {
+    get(() -> {
+      task.run();
+      return true;
+    });
+  }
+
+  /** Applies something as one command. */
+  void step(Consumer<Batch> command) {
+    run(() -> apply(command));
+  }
+
+  void awaitBuilt(DatabaseId id) {
+    scheduler.await(
+        get(() ->
+                when(() ->
+                    role.database(id).switchPlanned() && has(role.database(id).switchTrees())))
+            .orTimeout(30, TimeUnit.SECONDS));
+  }
+
+  private void apply(Consumer<Batch> command) {
+    Batch batch = store.batch();
+    command.accept(batch);
+    batch.commit(store.appliedIndex() + 1);
+    role.applied();
+  }
+
+  private boolean has(Set<TreeId> trees) {
+    return trees.stream()
+        .allMatch(tree ->
+            store.staged().contains(tree)
+                || (store.forest().trees().containsKey(tree)
+                    && store.progress(tree).phase() == BuildProgress.Phase.COMPLETE));
+  }
+
+  private CompletableFuture<Void> when(BooleanSupplier condition) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    poll(condition, done);
+    return done;
+  }
+
+  private void poll(BooleanSupplier condition, CompletableFuture<Void> done) {
+    if (done.isDone() || condition.getAsBoolean()) {
+      done.complete(null);
+    } else {
+      loop.schedule(POLL, () -> poll(condition, done));
+    }
+  }
+
+  @Override
+  public int shard() {
+    return 0;
+  }
+
+  @Override
+  public Loop loop() {
+    return loop;
+  }
+
+  @Override
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public Path folder() {
+    return folder;
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(Bytes command) {
+    return when(() -> has(role.requires(command)))
+        .thenRunAsync(() -> apply(batch -> role.apply(batch, command)), loop);
+  }
+
+  @Override
+  public CompletableFuture<Void> confirmLeadership() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees) {
+    return when(() -> has(trees));
+  }
+
+  @Override
+  public boolean switching() {
+    return false;
+  }
+
+  @Override
+  public void retryApply() {}
+
+  @Override
+  public void refetch(String reason) {
+    throw new AssertionError(reason);
+  }
+
+  @Override
+  public void close() {
+    run(role::close);
+    loop.close();
+    store.abandon();
+  }
+}

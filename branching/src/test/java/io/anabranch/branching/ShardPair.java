@@ -1,0 +1,325 @@
+package io.anabranch.branching;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.branching.production.ProductionRole;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.store.Storage;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+
+/**
+ * One production shard and its branch shard, with the test in the place of the catalog and the
+ * gateway.
+ */
+final class ShardPair implements AutoCloseable {
+  static final DatabaseId PRODUCTION = DatabaseId.PRODUCTION;
+  private static final NodeId PRODUCTION_NODE = new NodeId("p");
+  private static final NodeId BRANCH_NODE = new NodeId("b");
+  private static final int WAIT_MILLIS = 10_000;
+
+  private final Scheduler scheduler = new SystemScheduler();
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final Storage storage = Storage.start(256L << 20, scheduler);
+  private final Transport catalog = network.join(new NodeId("c"), NodeKind.CATALOG);
+  private final AtomicLong numbers = new AtomicLong();
+  private final List<SchemaChange> history = new ArrayList<>();
+  private final Map<DatabaseId, SwitchPlan.Anchor> anchors = new HashMap<>();
+  final LoneShard production;
+  final LoneShard branches;
+
+  ShardPair(Path folder) {
+    Topology topology =
+        new Topology(List.of(List.of(PRODUCTION_NODE)), List.of(List.of(BRANCH_NODE)), List.of());
+    production =
+        new LoneShard(
+            scheduler,
+            storage,
+            folder.resolve("p"),
+            host ->
+                new ProductionRole(
+                    host,
+                    network.join(PRODUCTION_NODE, NodeKind.PRODUCTION_SHARD),
+                    new LogRetention(1L << 30, Duration.ofDays(1))));
+    branches =
+        new LoneShard(
+            scheduler,
+            storage,
+            folder.resolve("b"),
+            host ->
+                new BranchRole(host, network.join(BRANCH_NODE, NodeKind.BRANCH_SHARD), topology));
+  }
+
+  <R> R ask(Request<R> request) {
+    return scheduler.await(catalog.call(BRANCH_NODE, 0, request, Duration.ofSeconds(30)));
+  }
+
+  private LoneShard shardOf(DatabaseId id) {
+    return id.equals(PRODUCTION) ? production : branches;
+  }
+
+  private Schema schema(DatabaseId id) {
+    return shardOf(id).get(() -> shardOf(id).role.database(id).schema());
+  }
+
+  DatabaseId branch() {
+    DatabaseId id = new DatabaseId(numbers.incrementAndGet());
+    assertThat(ask(new BranchRequests.KeepMirror(numbers.incrementAndGet(), WAIT_MILLIS)).seeded())
+        .isTrue();
+    cut(id, cutId -> new BranchRequests.CreateAt(id, cutId, "b" + id.value(), cutId, false));
+    anchors.put(id, new SwitchPlan.Anchor(history.size(), SchemaChange.NONE));
+    return id;
+  }
+
+  void pause(DatabaseId id) {
+    cut(id, cutId -> new BranchRequests.PauseAt(id, cutId, cutId));
+  }
+
+  void resume(DatabaseId id) {
+    ask(new BranchRequests.Resume(id, numbers.incrementAndGet()));
+  }
+
+  void reset(DatabaseId id) {
+    ask(new BranchRequests.Reset(id, numbers.incrementAndGet()));
+  }
+
+  void drop(DatabaseId id) {
+    ask(new BranchRequests.Drop(id, numbers.incrementAndGet()));
+  }
+
+  private void cut(DatabaseId id, java.util.function.LongFunction<Request<Done>> order) {
+    long cutId = numbers.incrementAndGet();
+    ask(order.apply(cutId));
+    production.step(batch -> production.role.mark(batch, cutId, 0));
+    assertThat(ask(new BranchRequests.Await(id, 0, WAIT_MILLIS)).cutId()).isEqualTo(cutId);
+  }
+
+  /** Waits until a branch that is fed has all of production. */
+  void await(DatabaseId id) {
+    long position = production.get(() -> production.role.position(PRODUCTION));
+    assertThat(ask(new BranchRequests.Await(id, position, WAIT_MILLIS)).appliedPosition())
+        .isEqualTo(position);
+  }
+
+  BranchRequests.Feeding feeding(DatabaseId id) {
+    return ask(new BranchRequests.Await(id, 0, 0)).feeding();
+  }
+
+  BranchRequests.Verification verify(DatabaseId id) {
+    BranchRequests.Verification result =
+        ask(new BranchRequests.Verify(id, numbers.incrementAndGet(), WAIT_MILLIS));
+    assertThat(result.finished()).isTrue();
+    return result;
+  }
+
+  List<String> misfits(DatabaseId id) {
+    return ask(new BranchRequests.ListMisfits(id, 100)).first().stream()
+        .map(misfit -> misfit.key().getFirst().text() + " " + misfit.state().code())
+        .sorted()
+        .toList();
+  }
+
+  /** Cuts the mirror off while production writes and trims its whole log. */
+  void outrunMirror(Runnable writes) {
+    network.lose((from, to) -> Set.of(from, to).equals(Set.of(PRODUCTION_NODE, BRANCH_NODE)));
+    writes.run();
+    production.step(batch -> batch.trimLog(production.role.position(PRODUCTION)));
+    network.lose((_, _) -> false);
+  }
+
+  Set<TreeId> trees() {
+    return branches.get(() -> Set.copyOf(branches.store().forest().trees().keySet()));
+  }
+
+  /** Runs DDL, and returns the rows that refused it. */
+  List<Misfit> ddl(DatabaseId id, String sql) {
+    SchemaChange change =
+        SchemaEditor.apply(
+                schema(id), sql, new EditContext(numbers::incrementAndGet, Instant.EPOCH, 1))
+            .change();
+    SwitchPlan.Anchor anchor = anchors.get(id);
+    return change(
+        id,
+        change,
+        anchor == null
+            ? null
+            : new SwitchPlan.Anchor(anchor.productionVersion(), anchor.edits().then(change)));
+  }
+
+  void merge(DatabaseId id) {
+    assertThat(change(PRODUCTION, diff(id).forProduction(), null)).isEmpty();
+    rebase(id);
+  }
+
+  void rebase(DatabaseId id) {
+    MergeResult merged = diff(id);
+    assertThat(
+            change(
+                id,
+                merged.forBranch(),
+                new SwitchPlan.Anchor(history.size(), merged.forProduction())))
+        .isEmpty();
+  }
+
+  private MergeResult diff(DatabaseId id) {
+    SwitchPlan.Anchor anchor = anchors.get(id);
+    int version = (int) anchor.productionVersion();
+    MergeResult merged =
+        ThreeWayMerge.merge(
+            net(history.subList(0, version)).applyTo(Schema.EMPTY),
+            net(history.subList(version, history.size())),
+            anchor.edits());
+    assertThat(merged.conflicts()).isEmpty();
+    return merged;
+  }
+
+  private static SchemaChange net(List<SchemaChange> changes) {
+    return changes.stream().reduce(SchemaChange.NONE, SchemaChange::then);
+  }
+
+  private List<Misfit> change(DatabaseId id, SchemaChange change, SwitchPlan.Anchor anchor) {
+    LoneShard shard = shardOf(id);
+    SwitchPlan plan = new SwitchPlan(schema(id).version(), change, anchor);
+    shard.step(batch -> shard.role.beginSwitch(batch, id, plan, 0));
+    shard.awaitBuilt(id);
+    List<Misfit> misfits =
+        shard.get(() -> shard.role.database(id).switchMisfits(shard.store(), 10).first());
+    if (!misfits.isEmpty()) {
+      shard.step(batch -> shard.role.cancelSwitch(batch, id, 0));
+      return misfits;
+    }
+    shard.step(batch -> shard.role.swap(batch, id, 0));
+    if (anchor == null) {
+      history.add(change);
+    } else {
+      anchors.put(id, anchor);
+    }
+    return misfits;
+  }
+
+  /** Writes rows of table t, each given as its values with commas between. */
+  void put(DatabaseId id, String... rows) {
+    for (String row : rows) {
+      write(id, row, true);
+    }
+  }
+
+  void delete(DatabaseId id, String row) {
+    write(id, row, false);
+  }
+
+  private void write(DatabaseId id, String text, boolean present) {
+    Table table = schema(id).table("t");
+    RowChange row = row(table, text);
+    LoneShard shard = shardOf(id);
+    shard.step(batch -> {
+      Bytes before = shard.role.database(id).table(table.id(), shard.store()).get(row.key());
+      shard.role.commit(
+          batch,
+          id,
+          List.of(new RowChange(table.id(), row.key(), before, present ? row.after() : null)),
+          scheduler.epochMillis());
+    });
+  }
+
+  /** Changes the mirror behind the feed's back. */
+  void plant(String text, boolean present) {
+    Table table = schema(PRODUCTION).table("t");
+    RowChange row = row(table, text);
+    branches.step(batch -> {
+      TreeId rows =
+          new MirrorData(branches.store()).tables().current().placement(table.id()).rows();
+      batch.write(rows, row.key(), batch.get(rows, row.key()), present ? row.after() : null);
+    });
+  }
+
+  private static RowChange row(Table table, String text) {
+    List<Object> values = new ArrayList<>();
+    for (String value : text.split(",")) {
+      values.add(
+          value.equals("null")
+              ? null
+              : TextFormat.parse(
+                  table.columns().get(values.size()).type(), value, java.time.ZoneOffset.UTC));
+    }
+    RowCodec codec = new RowCodec(table.layout());
+    Bytes row = codec.encode(values);
+    return new RowChange(table.id(), codec.key(row), null, row);
+  }
+
+  List<String> rows(DatabaseId id) {
+    return read(id, (reader, _) -> reader.scan(KeyRange.ALL, false));
+  }
+
+  List<String> rowsByIndex(DatabaseId id, String index) {
+    return read(
+        id,
+        (reader, table) ->
+            reader.scanIndex(table.findIndex(index).orElseThrow().id(), KeyRange.ALL, false));
+  }
+
+  private List<String> read(DatabaseId id, BiFunction<TableReader, Table, RowCursor> scan) {
+    Table table = schema(id).table("t");
+    LoneShard shard = shardOf(id);
+    return shard.get(() -> {
+      List<String> rows = new ArrayList<>();
+      try (RowCursor cursor =
+          scan.apply(shard.role.database(id).table(table.id(), shard.store()), table)) {
+        while (cursor.next()) {
+          rows.add(
+              new RowCodec(table.layout())
+                  .decode(cursor.value()).stream()
+                      .map(String::valueOf)
+                      .collect(Collectors.joining(",")));
+        }
+      }
+      return rows;
+    });
+  }
+
+  @Override
+  public void close() {
+    branches.close();
+    production.close();
+    network.close();
+    storage.close();
+  }
+}
