@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class BenchmarkReplica implements StateMachine<Done> {
   private RaftGroup<Done> group;
   private volatile long term;
   private volatile long applied;
+  private volatile long lastCommitNanos;
 
   /** Takes the folder, its own number and every member's port. Obeys one command a line. */
   public static void main(String[] arguments) throws IOException {
@@ -52,7 +54,10 @@ final class BenchmarkReplica implements StateMachine<Done> {
       String[] words = line.split(" ");
       replica.load(Integer.parseInt(words[0]), Integer.parseInt(words[1]));
     }
+    replica.loop.execute(replica::writeUntilRefused);
+    replica.scheduler.sleep(Duration.ofSeconds(1));
     replica.group.close();
+    IO.println("last " + replica.lastCommitNanos);
     System.exit(0);
   }
 
@@ -83,6 +88,15 @@ final class BenchmarkReplica implements StateMachine<Done> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void writeUntilRefused() {
+    group
+        .propose(term, COMMAND)
+        .thenRun(() -> {
+          lastCommitNanos = System.nanoTime();
+          loop.schedule(Duration.ofMillis(1), this::writeUntilRefused);
+        });
   }
 
   /** Open loop: each write is timed from when it was due. */
@@ -117,7 +131,12 @@ final class BenchmarkReplica implements StateMachine<Done> {
   @Override
   public void startLeading(long newTerm) {
     term = newTerm;
-    group.propose(newTerm, COMMAND).thenRun(() -> IO.println("leads"));
+    group
+        .propose(newTerm, COMMAND)
+        .thenRun(() -> {
+          long now = System.nanoTime();
+          IO.println("leads " + now);
+        });
   }
 
   @Override

@@ -20,8 +20,9 @@ import java.util.stream.Stream;
 
 /**
  * Measures three replicas, each a process on one core: processor time and latency at 750 writes a
- * second, idle cost, and the time from a leader's end to its successor's first commit. Takes a new
- * folder, the first of three ports, the first of three cores, and options for the replicas' JVMs.
+ * second, idle cost, and the time from a leader's death or last commit to its successor's first
+ * commit. Takes a new folder, the first of three ports, the first of three cores, and options for
+ * the replicas' JVMs.
  */
 final class RaftBenchmark {
   private static final int RATE = 750;
@@ -36,6 +37,7 @@ final class RaftBenchmark {
   private final Process[] replicas = new Process[3];
   private final BlockingQueue<Line> lines = new LinkedBlockingQueue<>();
   private int leader;
+  private long ledAtNanos;
 
   private RaftBenchmark(String[] arguments) {
     folder = Path.of(arguments[0]);
@@ -114,7 +116,8 @@ final class RaftBenchmark {
   private String await(String prefix) throws InterruptedException {
     while (true) {
       Line line = Objects.requireNonNull(lines.poll(1, TimeUnit.MINUTES), "no replica reports");
-      if (line.text().equals("leads")) {
+      if (line.text().startsWith("leads")) {
+        ledAtNanos = nanosIn(line.text());
         leader = line.from();
       }
       if (line.text().startsWith(prefix)) {
@@ -158,19 +161,27 @@ final class RaftBenchmark {
         .toArray();
   }
 
+  /** Processes on one machine share their monotonic clock. */
   private void replaceLeader(boolean kill) throws Exception {
     int old = leader;
+    long ledBefore = ledAtNanos;
     long start = System.nanoTime();
     if (kill) {
       replicas[old].destroyForcibly();
     } else {
       tellLeader("stop");
+      start = nanosIn(await("last"));
     }
-    await("leads");
-    IO.println(
-        "%s: %d ms".formatted(kill ? "kill" : "stop", (System.nanoTime() - start) / 1_000_000));
+    if (ledAtNanos == ledBefore) {
+      await("leads");
+    }
+    IO.println("%s: %d ms".formatted(kill ? "kill" : "stop", (ledAtNanos - start) / 1_000_000));
     replicas[old].waitFor();
     start(old);
     Thread.sleep(Duration.ofSeconds(6));
+  }
+
+  private static long nanosIn(String line) {
+    return Long.parseLong(line.split(" ")[1]);
   }
 }
