@@ -1,36 +1,59 @@
 package io.anabranch.node;
 
+import com.google.common.net.HostAndPort;
+import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.NodeConfig;
 import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
 import io.anabranch.catalog.http.HttpApi;
+import io.anabranch.catalog.service.Member;
+import io.anabranch.catalog.service.Token;
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import io.anabranch.catalog.service.Member;
-import io.anabranch.api.config.NodeConfig;
-import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftGroup;
-import io.anabranch.api.ClusterStatus.NodeRole;
-import io.anabranch.catalog.service.Token;
-import com.google.common.net.HostAndPort;
+
 /** A replica of the catalog, and the HTTP API in front of it. */
 record CatalogService(Catalog catalog, HttpApi api) implements Service {
   static Service start(NodeRuntime node) throws IOException {
     List<Member> members = node.cluster().nodes().stream().map(CatalogService::member).toList();
-    var settings = new CatalogSettings(node.folder().resolve("catalog"), node.topology(), members, new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)));
+    var settings =
+        new CatalogSettings(
+            node.folder().resolve("catalog"),
+            node.topology(),
+            members,
+            new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)));
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
-    return new CatalogService(catalog, HttpApi.start(catalog::answer, node.config().listenAddress(node.config().clientPort()), node.clientTls()));
+    return new CatalogService(
+        catalog,
+        HttpApi.start(
+            catalog::answer,
+            node.config().listenAddress(node.config().clientPort()),
+            node.clientTls()));
   }
 
-  @Override public Map<Integer, RaftGroup<?>> replicas() { return Map.of(0, catalog.raft()); }
+  @Override
+  public Map<Integer, RaftGroup<?>> replicas() {
+    return Map.of(0, catalog.raft());
+  }
 
-  @Override public void close() {
+  @Override
+  public void close() {
     api.close();
     catalog.close();
   }
 
   private static Member member(NodeConfig node) {
-    String sqlAddress = node.role() == NodeRole.GATEWAY ? HostAndPort.fromParts(node.host(), node.clientPort()).toString() : null;
-    return new Member(new NodeId(node.id()), Placement.kindOf(node), node.dataDir().toString(), sqlAddress, node.needsTls());
+    String sqlAddress =
+        node.role() == NodeRole.GATEWAY
+            ? HostAndPort.fromParts(node.host(), node.clientPort()).toString()
+            : null;
+    return new Member(
+        new NodeId(node.id()),
+        Placement.kindOf(node),
+        node.dataDir().toString(),
+        sqlAddress,
+        node.needsTls());
   }
 }

@@ -1,28 +1,31 @@
 package io.anabranch.node;
 
-import java.util.ArrayList;
-import io.anabranch.net.tls.Authority;
-import io.anabranch.api.config.ClusterConfig;
-import io.anabranch.base.DurableFiles;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.anabranch.net.tls.Identity;
-import java.util.List;
-import io.anabranch.api.config.NodeConfig;
-import io.anabranch.net.NodeId;
-import java.nio.file.Path;
-import io.anabranch.net.Peer;
-import io.anabranch.base.Secrets;
-import java.util.stream.Stream;
 import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Secrets;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Peer;
+import io.anabranch.net.tls.Authority;
+import io.anabranch.net.tls.Identity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Writes the credentials of a cluster file. A node's folder holds only what that node may know. */
 public final class ClusterCredentials {
   /** The first administrator's token, which only the operator and the catalog hold. */
   public static final String ADMIN_TOKEN = "admin.token";
+
   /** Reads the metrics and the state of any node, and nothing else. */
   public static final String MONITOR_TOKEN = "monitor.token";
+
   private static final int TOKEN_BYTES = 32;
 
   private ClusterCredentials() {}
@@ -43,12 +46,20 @@ public final class ClusterCredentials {
     Authority authority = Authority.open(config.credentials());
     Path folder = config.credentials(node);
     DurableFiles.createFolder(folder);
-    Secrets.write(folder.resolve(MONITOR_TOKEN), token(config.credentials().resolve(MONITOR_TOKEN)));
-    if (node.role() == NodeRole.CATALOG) { Secrets.write(folder.resolve(ADMIN_TOKEN), token(config.credentials().resolve(ADMIN_TOKEN))); }
-    authority.issue(identityOf(node), Stream.concat(Stream.of(node.host()), node.aliases().stream()).toList(), folder);
+    Secrets.write(
+        folder.resolve(MONITOR_TOKEN), token(config.credentials().resolve(MONITOR_TOKEN)));
+    if (node.role() == NodeRole.CATALOG) {
+      Secrets.write(folder.resolve(ADMIN_TOKEN), token(config.credentials().resolve(ADMIN_TOKEN)));
+    }
+    authority.issue(
+        identityOf(node),
+        Stream.concat(Stream.of(node.host()), node.aliases().stream()).toList(),
+        folder);
   }
 
-  static Identity identityOf(NodeConfig node) { return new Identity(new Peer(new NodeId(node.id()), Placement.kindOf(node)), node.generation()); }
+  static Identity identityOf(NodeConfig node) {
+    return new Identity(new Peer(new NodeId(node.id()), Placement.kindOf(node)), node.generation());
+  }
 
   private static String token(Path file) throws IOException {
     if (!Files.exists(file)) {

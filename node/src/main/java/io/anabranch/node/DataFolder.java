@@ -1,33 +1,36 @@
 package io.anabranch.node;
 
-import io.anabranch.net.tcp.AddressBook;
-import io.anabranch.base.Bytes;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
-import io.anabranch.base.DurableFiles;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.Map;
 import io.anabranch.api.config.NodeConfig;
-import io.anabranch.net.NodeId;
-import java.nio.file.Path;
-import io.anabranch.net.Topology;
-import java.io.UncheckedIOException;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Topology;
+import io.anabranch.net.tcp.AddressBook;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+
 /** A node's folder, locked against a second process and labelled against use by another node. */
 final class DataFolder implements java.io.Closeable {
   private static final int FORMAT = 1;
+
   /** A process that was just killed holds its lock until the kernel has torn it down. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(5);
 
   private record Label(int format, NodeId owner, Topology topology) {}
+
   private record Addresses(Map<NodeId, AddressBook.Entry> entries) {}
 
   private final Path path;
@@ -40,7 +43,13 @@ final class DataFolder implements java.io.Closeable {
 
   static DataFolder open(NodeConfig node, Topology topology) throws IOException {
     DurableFiles.createFolder(node.dataDir());
-    var folder = new DataFolder(node.dataDir(), FileChannel.open(node.dataDir().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    var folder =
+        new DataFolder(
+            node.dataDir(),
+            FileChannel.open(
+                node.dataDir().resolve("lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE));
     try {
       folder.lock();
       folder.claim(new Label(FORMAT, new NodeId(node.id()), topology));
@@ -53,30 +62,52 @@ final class DataFolder implements java.io.Closeable {
     }
   }
 
-  Path resolve(String name) { return path.resolve(name); }
+  Path resolve(String name) {
+    return path.resolve(name);
+  }
 
   /** Returns a folder that is emptied at each start. */
-  Path scratch() { return path.resolve("scratch"); }
+  Path scratch() {
+    return path.resolve("scratch");
+  }
 
   /** Returns the file's addresses, except where a later generation has announced itself. */
   AddressBook addressBook(ClusterConfig config, Executor writer) throws IOException {
     Path file = path.resolve("addresses");
     var entries = new HashMap<NodeId, AddressBook.Entry>();
-    if (Files.exists(file)) { entries.putAll(read(Addresses.class, file).entries); }
-    for (NodeConfig node : config.nodes()) {
-      entries.merge(new NodeId(node.id()), new AddressBook.Entry(node.host(), node.port(), node.generation()), (learned, listed) -> learned.generation() > listed.generation() ? learned : listed);
+    if (Files.exists(file)) {
+      entries.putAll(read(Addresses.class, file).entries);
     }
-    return new AddressBook(entries, changed -> writer.execute(() -> {
-      try { DurableFiles.write(file, Wire.encode(Addresses.class, new Addresses(changed)).array()); } catch (IOException e) { throw new UncheckedIOException(e); }
-    }));
+    for (NodeConfig node : config.nodes()) {
+      entries.merge(
+          new NodeId(node.id()),
+          new AddressBook.Entry(node.host(), node.port(), node.generation()),
+          (learned, listed) -> learned.generation() > listed.generation() ? learned : listed);
+    }
+    return new AddressBook(
+        entries,
+        changed ->
+            writer.execute(() -> {
+              try {
+                DurableFiles.write(
+                    file, Wire.encode(Addresses.class, new Addresses(changed)).array());
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            }));
   }
 
-  @Override public void close() throws IOException { lock.close(); }
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
 
   private void lock() throws IOException {
     long deadline = System.nanoTime() + LOCK_PATIENCE.toNanos();
     while (lock.tryLock() == null) {
-      if (System.nanoTime() - deadline > 0) { throw new IOException("another process is using " + path); }
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("another process is using " + path);
+      }
       LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     }
   }
@@ -88,14 +119,27 @@ final class DataFolder implements java.io.Closeable {
       return;
     }
     Label found = read(Label.class, file);
-    if (found.format != FORMAT) { throw new ConfigException(path + " is in format " + found.format + ", but this version reads format " + FORMAT); }
-    if (!found.owner.equals(wanted.owner)) { throw new ConfigException(path + " holds the data of " + found.owner + ", not of " + wanted.owner); }
+    if (found.format != FORMAT) {
+      throw new ConfigException(
+          path + " is in format " + found.format + ", but this version reads format " + FORMAT);
+    }
+    if (!found.owner.equals(wanted.owner)) {
+      throw new ConfigException(
+          path + " holds the data of " + found.owner + ", not of " + wanted.owner);
+    }
     if (!found.topology.equals(wanted.topology)) {
-      throw new ConfigException("the cluster file places shards differently than when " + path + " was created. Restore shards, replicas, and the ids and zones of the shard and catalog nodes.");
+      throw new ConfigException(
+          "the cluster file places shards differently than when "
+              + path
+              + " was created. Restore shards, replicas, and the ids and zones of the shard and catalog nodes.");
     }
   }
 
   private static <T> T read(Class<T> type, Path file) throws IOException {
-    try { return Wire.decode(type, Bytes.wrap(Files.readAllBytes(file))); } catch (WireException e) { throw new IOException(file + " is damaged: " + e.getMessage(), e); }
+    try {
+      return Wire.decode(type, Bytes.wrap(Files.readAllBytes(file)));
+    } catch (WireException e) {
+      throw new IOException(file + " is damaged: " + e.getMessage(), e);
+    }
   }
 }

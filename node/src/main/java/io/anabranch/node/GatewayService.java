@@ -1,8 +1,45 @@
 package io.anabranch.node;
 
-import java.io.IOException;
-/** A gateway. */
-final class GatewayService {
-  private GatewayService() {}
-  static Service start(NodeRuntime node) throws IOException { return ShardService.start(node); }
+import io.anabranch.api.ClusterStatus.Cluster;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.gateway.Gateway;
+import io.anabranch.net.Lane;
+import io.anabranch.raft.RaftGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A gateway to production or to the branches. */
+record GatewayService(Gateway gateway) implements Service {
+  static Service start(NodeRuntime node) {
+    NodeConfig config = node.config();
+    // So that neither a client's first statement nor a failover waits for a handshake.
+    Placement.clusterOf(config, node.topology()).stream()
+        .flatMap(List::stream)
+        .distinct()
+        .forEach(shardNode -> node.transport().connect(shardNode, Lane.FOREGROUND));
+    var settings =
+        new Gateway.Settings(
+            config.listenAddress(config.clientPort()),
+            node.clientTls(),
+            config.cluster() == Cluster.BRANCH,
+            node.folder().scratch());
+    return new GatewayService(
+        Gateway.start(settings, node.topology(), node.transport(), node.scheduler()));
+  }
+
+  @Override
+  public Map<Integer, RaftGroup<?>> replicas() {
+    return Map.of();
+  }
+
+  @Override
+  public Optional<String> problem() {
+    return Optional.ofNullable(gateway.problem());
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+  }
 }

@@ -1,21 +1,36 @@
 package io.anabranch.node;
 
+import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
-import io.anabranch.api.config.NodeConfig;
-import io.anabranch.api.ClusterStatus.NodeRole;
+
 /** Splits a node's memory between the Java heap, storage and the rest, and picks its collector. */
 public final class Memory {
   private Memory() {}
 
   /** Returns what RocksDB's caches and write buffers, and the builder's sorts, may take. */
-  static long storageBytes(NodeConfig node) { return node.memory().bytes() * 2 / 5; }
+  static long storageBytes(NodeConfig node) {
+    return node.memory().bytes() * 2 / 5;
+  }
 
   public static List<String> javaOptions(NodeConfig node) {
     long heap = (node.memory().bytes() >> 20) * (node.role() == NodeRole.SHARD ? 45 : 70) / 100;
-    var options = new ArrayList<>(List.of("-Xmx" + heap + "m", "-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData", "--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow", "-Djava.util.secureRandomSeed=true", "-Dio.netty.leakDetection.level=disabled"));
+    var options =
+        new ArrayList<>(
+            List.of(
+                "-Xmx" + heap + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:-UsePerfData",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Djava.util.secureRandomSeed=true",
+                "-Dio.netty.leakDetection.level=disabled"));
     // A pause of a shard or a gateway is a pause of writes. The catalog is on no data path.
-    options.addAll(node.role() == NodeRole.CATALOG ? List.of("-XX:+UseSerialGC", "-Xms32m", "-XX:TieredStopAtLevel=1") : List.of("-XX:+UseZGC", "-Xms" + Math.min(heap, 128) + "m"));
+    options.addAll(
+        node.role() == NodeRole.CATALOG
+            ? List.of("-XX:+UseSerialGC", "-Xms32m", "-XX:TieredStopAtLevel=1")
+            : List.of("-XX:+UseZGC", "-Xms" + Math.min(heap, 128) + "m"));
     return options;
   }
 }

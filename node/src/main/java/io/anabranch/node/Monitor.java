@@ -1,18 +1,11 @@
 package io.anabranch.node;
 
-import io.anabranch.api.ClusterStatus;
-import java.io.IOException;
-import io.anabranch.api.Json;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
-import java.util.function.Supplier;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.anabranch.api.ClusterStatus;
+import io.anabranch.api.Json;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -22,37 +15,70 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
-/** Serves {@code /health} to anyone, and {@code /status} and {@code /metrics} to the monitor token. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@code /health} to anyone, and {@code /status} and {@code /metrics} to the monitor token.
+ */
 final class Monitor implements java.io.Closeable {
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
   private final HttpServer server;
   private final byte[] authorization;
   private final Supplier<ClusterStatus.Node> status;
-  private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
   Monitor(NodeRuntime node, Supplier<ClusterStatus.Node> status) throws IOException {
     this.status = status;
-    authorization = ("Bearer " + node.secret(ClusterCredentials.MONITOR_TOKEN)).getBytes(StandardCharsets.UTF_8);
-    registry.config().commonTags("node", node.config().id(), "cluster", node.config().cluster().name().toLowerCase(Locale.ROOT));
+    authorization =
+        ("Bearer " + node.secret(ClusterCredentials.MONITOR_TOKEN))
+            .getBytes(StandardCharsets.UTF_8);
+    registry
+        .config()
+        .commonTags(
+            "node",
+            node.config().id(),
+            "cluster",
+            node.config().cluster().name().toLowerCase(Locale.ROOT));
     Metrics.addRegistry(registry);
     Gauge.builder("anabranch.node.up", () -> status.get().up() ? 1 : 0).register(registry);
-    List.of(new JvmMemoryMetrics(), new ProcessorMetrics(), new UptimeMetrics(), new FileDescriptorMetrics(), new DiskSpaceMetrics(node.config().dataDir().toFile())).forEach(binder -> binder.bindTo(registry));
+    List.of(
+            new JvmMemoryMetrics(),
+            new ProcessorMetrics(),
+            new UptimeMetrics(),
+            new FileDescriptorMetrics(),
+            new DiskSpaceMetrics(node.config().dataDir().toFile()))
+        .forEach(binder -> binder.bindTo(registry));
     server = create(node.clientTls());
     server.bind(node.config().listenAddress(node.config().monitorPort()), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::answer);
+  }
+
+  void start() {
     server.start();
   }
 
-  @Override public void close() { server.stop(0); }
+  @Override
+  public void close() {
+    server.stop(0);
+  }
 
   private static HttpServer create(@Nullable SSLContext tls) throws IOException {
-    if (tls == null) { return HttpServer.create(); }
+    if (tls == null) {
+      return HttpServer.create();
+    }
     var secure = HttpsServer.create();
     secure.setHttpsConfigurator(new HttpsConfigurator(tls));
     return secure;
@@ -60,12 +86,21 @@ final class Monitor implements java.io.Closeable {
 
   private void answer(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
-    String offered = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    String offered =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
     if (path.equals("/health")) {
       boolean up = status.get().up();
-      send(exchange, up ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE, TEXT, up ? "up\n" : "not ready\n");
+      send(
+          exchange,
+          up ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+          TEXT,
+          up ? "up\n" : "not ready\n");
     } else if (!MessageDigest.isEqual(offered.getBytes(StandardCharsets.UTF_8), authorization)) {
-      send(exchange, HttpURLConnection.HTTP_UNAUTHORIZED, TEXT, "send the monitor token as a bearer token\n");
+      send(
+          exchange,
+          HttpURLConnection.HTTP_UNAUTHORIZED,
+          TEXT,
+          "send the monitor token as a bearer token\n");
     } else if (path.equals("/metrics")) {
       send(exchange, HttpURLConnection.HTTP_OK, TEXT, registry.scrape());
     } else if (path.equals("/status")) {
@@ -75,7 +110,8 @@ final class Monitor implements java.io.Closeable {
     }
   }
 
-  private static void send(HttpExchange exchange, int code, String type, String text) throws IOException {
+  private static void send(HttpExchange exchange, int code, String type, String text)
+      throws IOException {
     try (exchange) {
       byte[] body = text.getBytes(StandardCharsets.UTF_8);
       exchange.getResponseHeaders().set("Content-Type", type);

@@ -1,34 +1,35 @@
 package io.anabranch.node;
 
-import io.anabranch.api.config.ClusterConfig;
+import com.google.common.io.Closer;
 import io.anabranch.api.ClusterStatus;
-import java.util.concurrent.CompletableFuture;
+import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
-import io.anabranch.net.tls.Credentials;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.anabranch.net.Lane;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.anabranch.base.Loop;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.Loop;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.anabranch.raft.RaftGroup;
-import io.anabranch.raft.RaftStatus;
-import java.util.Set;
-import io.anabranch.base.SystemScheduler;
-import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.Topology;
-import com.google.common.io.Closer;
+import io.anabranch.net.tcp.TcpTransport;
+import io.anabranch.net.tls.Credentials;
 import io.anabranch.protocol.control.HealthRequests.CheckHealth;
 import io.anabranch.protocol.control.HealthRequests.Health;
 import io.anabranch.protocol.control.HealthRequests.ReplicaHealth;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One running process of a cluster, put together from its entry in the cluster file. */
 public final class Node implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
@@ -39,7 +40,9 @@ public final class Node implements java.io.Closeable {
   private volatile @Nullable Service service;
   private volatile boolean stopping;
 
-  private Node(NodeConfig config) { this.config = config; }
+  private Node(NodeConfig config) {
+    this.config = config;
+  }
 
   /** Returns once the node listens; it may not have caught up yet. A process holds one node. */
   public static Node start(ClusterConfig cluster, NodeConfig config) throws IOException {
@@ -48,16 +51,21 @@ public final class Node implements java.io.Closeable {
     return node;
   }
 
-  /** Lets a restarted replica vote without the peers that it waits for, whose writes may be lost. */
+  /**
+   * Lets a restarted replica vote without the peers that it waits for, whose writes may be lost.
+   */
   public void acceptDataLoss(int shard) {
     RaftGroup<?> replica = Objects.requireNonNull(service).replicas().get(shard);
-    if (replica == null) { throw new ConfigException(config.id() + " has no replica of shard " + shard); }
+    if (replica == null) {
+      throw new ConfigException(config.id() + " has no replica of shard " + shard);
+    }
     LOG.warn("Shard {} votes without waiting for its peers, on the operator's word", shard);
     replica.overrideGate();
   }
 
   /** Hands over what it leads, and stops. */
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     stopping = true;
     LOG.info("Stopping");
     parts.close();
@@ -72,14 +80,23 @@ public final class Node implements java.io.Closeable {
     DataFolder folder = parts.register(DataFolder.open(config, topology));
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);
-    var transport = new TcpTransport(credentials, folder.addressBook(cluster, chores), topology, scheduler);
+    var transport =
+        new TcpTransport(credentials, folder.addressBook(cluster, chores), topology, scheduler);
     parts.register(transport::close);
-    transport.serve(Topology.NODE_GROUP, CheckHealth.class, Set.of(NodeKind.CATALOG), (_, _) -> CompletableFuture.completedFuture(health()));
+    transport.serve(
+        Topology.NODE_GROUP,
+        CheckHealth.class,
+        Set.of(NodeKind.CATALOG),
+        (_, _) -> CompletableFuture.completedFuture(health()));
     transport.listen(config.listenAddress(config.port()));
-    var runtime = new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);
-    if (config.generation() > 1) { announce(runtime, chores); }
+    var runtime =
+        new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);
+    if (config.generation() > 1) {
+      announce(runtime, chores);
+    }
+    Monitor monitor = parts.register(new Monitor(runtime, this::status));
     service = parts.register(startService(runtime));
-    parts.register(new Monitor(runtime, this::status));
+    monitor.start();
     LOG.info("Listening on {}:{}", config.bind(), config.port());
   }
 
@@ -92,31 +109,57 @@ public final class Node implements java.io.Closeable {
   }
 
   private Credentials readCredentials(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) { throw new ConfigException(folder + " is missing. Run 'anabranch config credentials', and copy it to this machine."); }
+    if (!Files.isDirectory(folder)) {
+      throw new ConfigException(
+          folder + " is missing. Run 'anabranch config credentials', and copy it to this machine.");
+    }
     Credentials credentials = Credentials.read(folder);
     if (!credentials.identity().equals(ClusterCredentials.identityOf(config))) {
-      throw new ConfigException(folder + " is for another node, role or generation than the cluster file gives " + config.id());
+      throw new ConfigException(
+          folder
+              + " is for another node, role or generation than the cluster file gives "
+              + config.id());
     }
     return credentials;
   }
 
   /** A replacement keeps telling everyone where it is, since their cluster files may be older. */
   private static void announce(NodeRuntime runtime, Loop loop) {
-    runtime.cluster().nodes().forEach(node -> runtime.transport().connect(new NodeId(node.id()), Lane.CONTROL));
+    runtime
+        .cluster()
+        .nodes()
+        .forEach(node -> runtime.transport().connect(new NodeId(node.id()), Lane.CONTROL));
     loop.schedule(ANNOUNCE_INTERVAL, () -> announce(runtime, loop));
   }
 
   private Health health() {
     long pid = ProcessHandle.current().pid();
     Service current = service;
-    if (current == null || stopping) { return new Health(pid, config.dataDir().toString(), stopping ? "stopping" : "starting", List.of()); }
-    var replicas = current.replicas().entrySet().stream().map(replica -> new ReplicaHealth(replica.getKey(), replica.getValue().status().role() == RaftStatus.Role.LEADER)).toList();
+    if (current == null || stopping) {
+      return new Health(
+          pid, config.dataDir().toString(), stopping ? "stopping" : "starting", List.of());
+    }
+    var replicas =
+        current.replicas().entrySet().stream()
+            .map(replica ->
+                new ReplicaHealth(
+                    replica.getKey(), replica.getValue().status().role() == RaftStatus.Role.LEADER))
+            .toList();
     return new Health(pid, config.dataDir().toString(), current.problem().orElse(null), replicas);
   }
 
   private ClusterStatus.Node status() {
     Health health = health();
-    return new ClusterStatus.Node(config.id(), config.cluster(), config.role(), health.pid(), health.dataDir(), health.problem() == null,
-        health.replicas().stream().map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader())).toList(), health.problem());
+    return new ClusterStatus.Node(
+        config.id(),
+        config.cluster(),
+        config.role(),
+        health.pid(),
+        health.dataDir(),
+        health.problem() == null,
+        health.replicas().stream()
+            .map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader()))
+            .toList(),
+        health.problem());
   }
 }

@@ -1,19 +1,31 @@
 package io.anabranch.node;
 
 import io.anabranch.api.config.ClusterConfig;
-import io.anabranch.net.tls.Credentials;
-import java.io.IOException;
 import io.anabranch.api.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Secrets;
-import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.Topology;
+import io.anabranch.net.tcp.TcpTransport;
+import io.anabranch.net.tls.Credentials;
+import java.io.IOException;
 import javax.net.ssl.SSLContext;
-/** What a process has, whatever its role. */
-record NodeRuntime(ClusterConfig cluster, NodeConfig config, Topology topology, DataFolder folder, Credentials credentials, TcpTransport transport, Scheduler scheduler) {
-  /** Returns the context with which to serve clients, or null on loopback. */
-  @Nullable SSLContext clientTls() { return config.needsTls() ? credentials.tls() : null; }
+import org.jspecify.annotations.Nullable;
 
-  String secret(String name) throws IOException { return Secrets.read(cluster.credentials(config).resolve(name)); }
+/** What a process has, whatever its role. */
+record NodeRuntime(
+    ClusterConfig cluster,
+    NodeConfig config,
+    Topology topology,
+    DataFolder folder,
+    Credentials credentials,
+    TcpTransport transport,
+    Scheduler scheduler) {
+  /** Returns the context with which to serve clients, or null on loopback. */
+  @Nullable SSLContext clientTls() {
+    return config.needsTls() ? credentials.tls() : null;
+  }
+
+  String secret(String name) throws IOException {
+    return Secrets.read(cluster.credentials(config).resolve(name));
+  }
 }

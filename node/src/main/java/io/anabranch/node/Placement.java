@@ -1,21 +1,22 @@
 package io.anabranch.node;
 
-import java.util.ArrayList;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.anabranch.api.ClusterStatus.Cluster;
+import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.anabranch.net.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
-import io.anabranch.api.ClusterStatus.Cluster;
-import io.anabranch.api.ClusterStatus.NodeRole;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Spreads each shard's replicas over zones, and replicas and leaders evenly over nodes. Every node
  * works this out for itself, so the rule is part of the cluster file's version and must not change.
@@ -25,7 +26,10 @@ public final class Placement {
 
   /** The first replica of each shard is its preferred leader. */
   public static Topology of(ClusterConfig config) {
-    return new Topology(place(config, Cluster.PRODUCTION), place(config, Cluster.BRANCH), config.catalogNodes().stream().map(NodeConfig::id).sorted().map(NodeId::new).toList());
+    return new Topology(
+        place(config, Cluster.PRODUCTION),
+        place(config, Cluster.BRANCH),
+        config.catalogNodes().stream().map(NodeConfig::id).sorted().map(NodeId::new).toList());
   }
 
   public static NodeKind kindOf(NodeConfig node) {
@@ -38,20 +42,30 @@ public final class Placement {
   }
 
   /** Returns the replicas of each shard of the node's own cluster. */
-  public static List<List<NodeId>> clusterOf(NodeConfig node, Topology topology) { return node.cluster() == Cluster.BRANCH ? topology.branch() : topology.production(); }
+  public static List<List<NodeId>> clusterOf(NodeConfig node, Topology topology) {
+    return node.cluster() == Cluster.BRANCH ? topology.branch() : topology.production();
+  }
 
   public static List<Integer> shardsOn(NodeConfig node, Topology topology) {
-    return IntStream.range(0, topology.shardCount()).filter(shard -> clusterOf(node, topology).get(shard).contains(new NodeId(node.id()))).boxed().toList();
+    return IntStream.range(0, topology.shardCount())
+        .filter(shard -> clusterOf(node, topology).get(shard).contains(new NodeId(node.id())))
+        .boxed()
+        .toList();
   }
 
   /** Returns the zones whose loss would leave some shard or the catalog without a majority. */
   public static Set<String> criticalZones(ClusterConfig config) {
     Topology topology = of(config);
     var critical = new TreeSet<String>();
-    Stream.of(topology.production(), topology.branch(), List.of(topology.catalog())).flatMap(List::stream).forEach(group -> {
-      var zones = HashMultiset.create(group.stream().map(id -> config.node(id.name()).zone()).toList());
-      zones.stream().filter(zone -> zones.count(zone) * 2 > group.size()).forEach(critical::add);
-    });
+    Stream.of(topology.production(), topology.branch(), List.of(topology.catalog()))
+        .flatMap(List::stream)
+        .forEach(group -> {
+          var zones =
+              HashMultiset.create(group.stream().map(id -> config.node(id.name()).zone()).toList());
+          zones.stream()
+              .filter(zone -> zones.count(zone) * 2 > group.size())
+              .forEach(critical::add);
+        });
     return critical;
   }
 
@@ -63,7 +77,9 @@ public final class Placement {
     var shards = new ArrayList<List<NodeId>>();
     for (int shard = 0; shard < config.shards(); shard++) {
       List<NodeConfig> replicas = choose(nodes, config.replicas(), held);
-      replicas.sort(Comparator.<NodeConfig>comparingInt(led::count).thenComparingInt(node -> ledInZone.count(node.zone())));
+      replicas.sort(
+          Comparator.<NodeConfig>comparingInt(led::count)
+              .thenComparingInt(node -> ledInZone.count(node.zone())));
       led.add(replicas.getFirst());
       ledInZone.add(replicas.getFirst().zone());
       shards.add(replicas.stream().map(node -> new NodeId(node.id())).toList());
@@ -71,12 +87,17 @@ public final class Placement {
     return List.copyOf(shards);
   }
 
-  private static List<NodeConfig> choose(List<NodeConfig> nodes, int count, Multiset<NodeConfig> held) {
+  private static List<NodeConfig> choose(
+      List<NodeConfig> nodes, int count, Multiset<NodeConfig> held) {
     var chosen = new ArrayList<NodeConfig>();
     Multiset<String> zones = HashMultiset.create();
-    var best = Comparator.<NodeConfig>comparingInt(node -> zones.count(node.zone())).thenComparingInt(held::count).thenComparing(NodeConfig::id);
+    var best =
+        Comparator.<NodeConfig>comparingInt(node -> zones.count(node.zone()))
+            .thenComparingInt(held::count)
+            .thenComparing(NodeConfig::id);
     while (chosen.size() < count) {
-      NodeConfig next = nodes.stream().filter(node -> !chosen.contains(node)).min(best).orElseThrow();
+      NodeConfig next =
+          nodes.stream().filter(node -> !chosen.contains(node)).min(best).orElseThrow();
       chosen.add(next);
       zones.add(next.zone());
       held.add(next);

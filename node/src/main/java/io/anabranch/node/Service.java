@@ -1,11 +1,12 @@
 package io.anabranch.node;
 
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import io.anabranch.raft.RaftGroup;
-import io.anabranch.raft.RaftStatus;
 import java.util.stream.Stream;
+
 /** The work of a node: its shards, its gateway or its replica of the catalog. */
 interface Service extends java.io.Closeable {
   /** Returns the node's Raft replicas by shard. The catalog's group is shard 0. */
@@ -13,9 +14,17 @@ interface Service extends java.io.Closeable {
 
   /** Returns why the node is not ready for work, if it is not. */
   default Optional<String> problem() {
-    return replicas().entrySet().stream().flatMap(replica -> {
-      RaftStatus status = replica.getValue().status();
-      return status.caughtUp() ? Stream.empty() : Stream.of("shard " + replica.getKey() + ": " + Objects.requireNonNullElse(status.waiting(), "catching up"));
-    }).findFirst();
+    return replicas().entrySet().stream()
+        .flatMap(replica -> {
+          RaftStatus status = replica.getValue().status();
+          return status.caughtUp()
+              ? Stream.empty()
+              : Stream.of(
+                  "shard "
+                      + replica.getKey()
+                      + ": "
+                      + Objects.requireNonNullElse(status.waiting(), "catching up"));
+        })
+        .findFirst();
   }
 }

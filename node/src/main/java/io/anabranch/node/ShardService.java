@@ -1,15 +1,83 @@
 package io.anabranch.node;
 
-import java.io.IOException;
-import java.util.Map;
+import io.anabranch.api.ClusterStatus.Cluster;
+import io.anabranch.base.Scheduler;
+import io.anabranch.branching.BranchRole;
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.branching.production.ProductionRole;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftGroup;
-/** The shard replicas of one node. */
-final class ShardService {
-  private ShardService() {}
+import io.anabranch.shard.ShardConfig;
+import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.rocksdb.NativeLibraryLoader;
+
+/** The shard replicas of one node, which share its storage. */
+record ShardService(List<ShardServer> servers, Storage storage, Scheduler scheduler)
+    implements Service {
+  private static final Duration LONGEST_LOG_AGE = Duration.ofDays(1);
+
   static Service start(NodeRuntime node) throws IOException {
-    return new Service() {
-      @Override public Map<Integer, RaftGroup<?>> replicas() { return Map.of(); }
-      @Override public void close() {}
-    };
+    // By default each start would leave a copy of the library in /tmp whenever it is killed.
+    NativeLibraryLoader.getInstance().loadLibrary(node.folder().scratch().toString());
+    Scheduler scheduler = node.scheduler();
+    Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
+    var starting =
+        Placement.shardsOn(node.config(), node.topology()).stream()
+            .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))
+            .toList();
+    return new ShardService(starting.stream().map(scheduler::await).toList(), storage, scheduler);
+  }
+
+  @Override
+  public Map<Integer, RaftGroup<?>> replicas() {
+    var replicas = new TreeMap<Integer, RaftGroup<?>>();
+    servers.forEach(server -> replicas.put(server.shard(), server.raft()));
+    return replicas;
+  }
+
+  @Override
+  public void close() {
+    servers.stream()
+        .map(server ->
+            scheduler.spawn(
+                "stop-shard",
+                () -> {
+                  server.close();
+                  return Done.DONE;
+                }))
+        .toList()
+        .forEach(scheduler::await);
+    storage.close();
+  }
+
+  private static ShardServer start(NodeRuntime node, int shard, Storage storage) {
+    List<List<NodeId>> replicas = Placement.clusterOf(node.config(), node.topology());
+    var config =
+        new ShardConfig(
+            node.folder().resolve("shard-" + shard),
+            shard,
+            Placement.kindOf(node.config()),
+            replicas,
+            replicas.get(shard).getFirst());
+    return ShardServer.start(
+        config, node.transport(), node.scheduler(), storage, host -> role(node, host));
+  }
+
+  private static ShardRole role(NodeRuntime node, ShardHost host) {
+    return node.config().cluster() == Cluster.PRODUCTION
+        ? new ProductionRole(
+            host,
+            node.transport(),
+            new LogRetention(node.cluster().logRetention().bytes(), LONGEST_LOG_AGE))
+        : new BranchRole(host, node.transport(), node.topology());
   }
 }
