@@ -1,0 +1,137 @@
+package io.anabranch.system;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.anabranch.testkit.cluster.CommandLine;
+import io.anabranch.testkit.cluster.Outcome;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.File;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Users with their own tokens, on the command line, in SQL and in the example for CI. */
+class AccessControlTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(2, 1);
+    cluster.execute(
+        PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)", "INSERT INTO t VALUES (1)");
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aPasswordOpensOnlyItsOwnClusterAndOnlyWhileItsUserExists() throws Exception {
+    String developer = addUser("dev", "developer");
+    String application = addUser("app", "application");
+    assertThat(as(developer, "branch", "create", "b").exitCode()).isZero();
+    URI onBranch = URI.create(as(developer, "url", "b").output().strip());
+    URI onProduction = URI.create(as(application, "url", PRODUCTION).output().strip());
+    TestCluster.connect(onBranch).close();
+    TestCluster.connect(onProduction).close();
+    assertThat(as(developer, "url", PRODUCTION).errors()).contains("lacks the role");
+    assertRejected(withCredentials(onProduction, onBranch));
+    assertRejected(withCredentials(onBranch, onProduction));
+    assertRejected(withCredentials(onProduction, cluster.url("b")));
+
+    try (var session = TestCluster.connect(onProduction)) {
+      cluster.ok("user", "remove", "app");
+      await().atMost(Duration.ofSeconds(30)).until(() -> !session.isValid(5));
+    }
+    assertRejected(onProduction);
+    try (Stream<Path> files = Files.walk(cluster.folder())) {
+      for (Path log : files.filter(file -> file.getParent().endsWith("logs")).toList()) {
+        assertThat(Files.readString(log))
+            .doesNotContain(developer, application, onBranch.getUserInfo().split(":")[1]);
+      }
+    }
+  }
+
+  @Test
+  void aPullRequestMergesOnlyWithAnApprovalOfItsLastPush(@TempDir Path bin) throws Exception {
+    String ci = addUser("ci", "developer");
+    String reviewer = addUser("reviewer", "approver");
+    String launcher =
+        CommandLine.prepare(Map.of(), List.of()).command().stream()
+            .collect(Collectors.joining("' '", "#!/bin/sh\nexec '", "' \"$@\"\n"));
+    Files.setPosixFilePermissions(
+        Files.writeString(bin.resolve("anabranch"), launcher),
+        PosixFilePermissions.fromString("rwx------"));
+    String[] push = {
+      "test", "7", "sh", "-c", "psql \"$DATABASE_URL\" -c 'ALTER TABLE t ADD note text'"
+    };
+
+    assertThat(example(bin, ci, push)).isZero();
+    assertThat(as(ci, "merge", "approve", "pr-7").exitCode()).isOne();
+    assertThat(as(reviewer, "merge", "approve", "pr-7").exitCode()).isZero();
+    assertThat(example(bin, ci, push)).isZero();
+    assertThat(example(bin, ci, "merge", "7")).isEqualTo(3);
+    assertThat(as(reviewer, "merge", "approve", "pr-7").exitCode()).isZero();
+    assertThat(example(bin, ci, "merge", "7")).isZero();
+    assertThat(example(bin, ci, "close", "7")).isZero();
+
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM t")).containsExactly("1|null");
+    assertThat(cluster.ok("merge", "history").at("/merges/0/approved_by").asText())
+        .isEqualTo("reviewer");
+    assertThat(cluster.ok("audit").get("entries"))
+        .anyMatch(entry ->
+            entry.get("user").asText().equals("ci")
+                && entry.get("detail").asText().contains("ADD note"));
+  }
+
+  private static int example(Path bin, String token, String... arguments) throws Exception {
+    ProcessBuilder script = CommandLine.prepare(environment(token), List.of());
+    script.command(
+        Stream.concat(Stream.of("../examples/pull-request.sh"), Stream.of(arguments)).toList());
+    script
+        .environment()
+        .merge("PATH", bin.toString(), (path, first) -> first + File.pathSeparator + path);
+    return script
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(new File("target/pull-request.log")))
+        .start()
+        .waitFor();
+  }
+
+  private static String addUser(String name, String role) {
+    return cluster.ok("user", "add", name, "--role", role).get("token").asText();
+  }
+
+  private static Outcome as(String token, String... arguments) {
+    return CommandLine.run(environment(token), List.of(arguments));
+  }
+
+  private static Map<String, String> environment(String token) {
+    return Map.of("ANABRANCH_DIR", cluster.folder().toString(), "ANABRANCH_TOKEN", token);
+  }
+
+  private static URI withCredentials(URI target, URI from) {
+    return URI.create(target.toString().replace(target.getUserInfo(), from.getUserInfo()));
+  }
+
+  private static void assertRejected(URI url) {
+    assertThatThrownBy(() -> TestCluster.connect(url))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("28P01"));
+  }
+}

@@ -1,0 +1,110 @@
+package io.anabranch.system;
+
+import static org.awaitility.Awaitility.await;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.awaitility.core.ConditionFactory;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Headless Chromium, for a page that redraws itself: every step waits for what it needs. */
+final class Browser implements AutoCloseable {
+  private final ChromeDriver driver;
+
+  Browser() {
+    var options =
+        new ChromeOptions()
+            .setBinary(onPath("chromium"))
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--window-size=1280,1180");
+    if (new UnixSystem().getUid() == 0) {
+      // Chromium does not start as root with its sandbox.
+      options.addArguments("--no-sandbox");
+    }
+    driver =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+            options);
+  }
+
+  private static File onPath(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> new File(folder, program))
+        .filter(File::canExecute)
+        .findFirst()
+        .orElseThrow(() ->
+            new AssertionError(
+                program
+                    + " is not on the PATH; on Debian: apt-get install chromium chromium-driver"));
+  }
+
+  void open(String url) {
+    driver.get(url);
+  }
+
+  String address() {
+    return driver.getCurrentUrl();
+  }
+
+  int count(String selector) {
+    return driver.findElements(By.cssSelector(selector)).size();
+  }
+
+  void type(String text) {
+    patiently().untilAsserted(() -> driver.findElement(By.tagName("input")).sendKeys(text));
+  }
+
+  void click(String label) {
+    patiently()
+        .untilAsserted(() ->
+            driver
+                .findElement(By.xpath("//*[self::a or self::button][.='" + label + "']"))
+                .click());
+  }
+
+  void see(String selector, String text) {
+    patiently()
+        .until(
+            () -> driver.findElement(By.cssSelector(selector)).getText(),
+            shown -> shown.contains(text));
+  }
+
+  void awaitAttribute(String selector, String attribute, Predicate<String> wanted) {
+    patiently()
+        .until(
+            () -> driver.findElement(By.cssSelector(selector)).getDomAttribute(attribute), wanted);
+  }
+
+  void screenshot(String name) throws IOException {
+    Files.write(Path.of("target", name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private static ConditionFactory patiently() {
+    return await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(WebDriverException.class);
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}
