@@ -1,0 +1,137 @@
+package io.anabranch.bench;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.config.CommandContext;
+import io.anabranch.bench.cycle.Cluster;
+import io.anabranch.bench.report.Printable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The {@code bench} command: the standard cycle as a whole, and its steps for runs on many
+ * machines.
+ */
+@Command(
+    name = "bench",
+    description =
+        "Load generated rows, run branch, alter and merge under live writes, and check every row.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class BenchCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  @ParentCommand CommandContext context;
+  @Mixin final Settings settings = new Settings();
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      scope = ScopeType.INHERIT,
+      description = "Run on a temporary cluster of this many shards, and not on an existing one.")
+  int shards;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "R",
+      scope = ScopeType.INHERIT,
+      description = "The temporary cluster's replicas of each shard (default: 3).")
+  int replicas = 3;
+
+  /** A part of a benchmark. */
+  interface Step {
+    Printable run(Cluster cluster) throws IOException;
+  }
+
+  private record Message(String message) implements Printable {
+    @Override
+    public String text() {
+      return message + "\n";
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    return onCluster(cluster -> new Run(cluster, settings).all());
+  }
+
+  @Command(description = "Create the tables, once, before the machines load them.")
+  int prepare() throws IOException {
+    return onCluster(cluster -> {
+      new Run(cluster, settings).prepare();
+      return new Message("The tables are ready.");
+    });
+  }
+
+  @Command(description = "Load this machine's slice.")
+  int load() throws IOException {
+    return onCluster(cluster -> new Run(cluster, settings).load());
+  }
+
+  @Command(description = "Write and read this machine's slice, then check every row of it.")
+  int traffic(
+      @Option(
+              names = "--seconds",
+              paramLabel = "N",
+              defaultValue = "3600",
+              description = "The longest that the load runs (default: 3600).")
+          int seconds)
+      throws IOException {
+    Path stop = settings.out.resolve("stop");
+    Files.deleteIfExists(stop);
+    return onCluster(cluster ->
+        new Run(cluster, settings)
+            .traffic(() -> {
+              cluster.show("traffic, until " + stop + " exists", 0, 0);
+              for (long start = System.nanoTime();
+                  !Files.exists(stop) && System.nanoTime() - start < seconds * 1e9; ) {
+                sleepUninterruptibly(POLL);
+              }
+            }));
+  }
+
+  @Command(description = "Run the standard cycle while other machines run the traffic.")
+  int cycle() throws IOException {
+    return onCluster(cluster ->
+        new Message(
+            new Run(cluster, settings)
+                .cycle().phases().stream()
+                    .map(phase -> phase.name() + ": " + phase.seconds() + " s")
+                    .collect(Collectors.joining(", "))));
+  }
+
+  @Command(
+      description = "Add up the results of the cycle and of every slice, gathered in one folder.")
+  int report() throws IOException {
+    return Run.report(settings).print(context.json());
+  }
+
+  private int onCluster(Step step) throws IOException {
+    settings.dataset();
+    if (shards == 0) {
+      return run(context, context.client(), settings, step);
+    }
+    try (CommandContext.TemporaryCluster temporary =
+        context.startTemporary(shards, replicas, replicas)) {
+      return run(context, temporary.client(), settings, step);
+    }
+  }
+
+  static int run(CommandContext context, ApiClient api, Settings settings, Step step)
+      throws IOException {
+    Printable result;
+    try (CommandContext.Progress progress = context.progress()) {
+      result = step.run(new Cluster(api, progress, settings.gateways));
+    }
+    return result.print(context.json());
+  }
+}

@@ -1,0 +1,160 @@
+package io.anabranch.bench;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Json;
+import io.anabranch.api.Problem;
+import io.anabranch.bench.cycle.Cluster;
+import io.anabranch.bench.cycle.Cycle;
+import io.anabranch.bench.report.LatencyPlot;
+import io.anabranch.bench.report.LatencySeries;
+import io.anabranch.bench.report.Printable;
+import io.anabranch.bench.report.Report;
+import io.anabranch.bench.workload.Checker;
+import io.anabranch.bench.workload.Database;
+import io.anabranch.bench.workload.Dataset;
+import io.anabranch.bench.workload.LatencyLog;
+import io.anabranch.bench.workload.Ledger;
+import io.anabranch.bench.workload.Loader;
+import io.anabranch.bench.workload.Traffic;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * The steps of a benchmark run. One process can do them all, or many machines can each load, write
+ * and check a slice while one runs the cycle. The steps meet only in the files of the results
+ * folder.
+ */
+final class Run {
+  private static final String CYCLE = "cycle";
+  private static final String SLICE = "slice-";
+
+  private final Cluster cluster;
+  private final Settings settings;
+  private final Dataset dataset;
+
+  /** How long a load took. */
+  record Loaded(long rows, double seconds) implements Printable {
+    @Override
+    public String text() {
+      return String.format(
+          Locale.ROOT, "Loaded %,d rows in %.1f s: %,.0f rows/s.%n", rows, seconds, rows / seconds);
+    }
+  }
+
+  /** Work that is done while the load runs. */
+  interface Meanwhile {
+    void run() throws IOException;
+  }
+
+  Run(Cluster cluster, Settings settings) throws IOException {
+    this.cluster = cluster;
+    this.settings = settings;
+    dataset = settings.dataset();
+    Files.createDirectories(settings.out);
+  }
+
+  /** Does every step on this machine. */
+  Report all() throws IOException {
+    Settings.require(
+        settings.slices == 1,
+        "--slices is for the prepare, load, traffic, cycle and report commands");
+    prepare();
+    if (!settings.reuse) {
+      System.err.print(load().text());
+    }
+    traffic(this::cycle);
+    return report(settings);
+  }
+
+  void prepare() {
+    Database production = cluster.production();
+    if (settings.reuse) {
+      new Cycle(cluster, dataset).undoEarlier();
+    } else if (production.number(
+            "SELECT count(*) FROM information_schema.tables WHERE table_name = '"
+                + Dataset.MAIN_TABLE
+                + "'")
+        > 0) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "production already has a table named "
+              + Dataset.MAIN_TABLE
+              + "; if the benchmark made it, pass --reuse");
+    } else {
+      production.execute(dataset.definition());
+    }
+  }
+
+  Loaded load() {
+    long start = System.nanoTime();
+    new Loader(cluster.production(), cluster.shards())
+        .load(dataset.parts(), settings.threads, done -> cluster.show("load", done, sliceRows()));
+    return new Loaded(sliceRows(), (System.nanoTime() - start) / 1e9);
+  }
+
+  private long sliceRows() {
+    return dataset.parts().stream().mapToLong(Dataset.Part::rows).sum();
+  }
+
+  /** Writes and reads this slice while other work runs, then checks all of it. */
+  Report.Slice traffic(Meanwhile meanwhile) throws IOException {
+    Database production = cluster.production();
+    List<Ledger> ledgers = dataset.parts().stream().map(Ledger::new).toList();
+    Checker checker =
+        new Checker(production, settings.threads, done -> cluster.show("check", done, sliceRows()));
+    if (settings.reuse && checker.adopt(ledgers).wrong() > 0) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "the tables do not hold the benchmark's rows; give --rows and --side-tables as when they were loaded");
+    }
+    LatencyLog log = new LatencyLog(settings.out.resolve(SLICE + settings.slice + ".hlog"));
+    Traffic traffic = new Traffic(production, ledgers, settings.mix(cluster.shards()), log);
+    try (log;
+        traffic) {
+      meanwhile.run();
+    }
+    Report.Slice result =
+        new Report.Slice(checker.check(ledgers).plus(traffic.surprises()), log.errors());
+    Files.writeString(settings.out.resolve(SLICE + settings.slice + ".json"), Json.write(result));
+    return result;
+  }
+
+  Cycle.Result cycle() throws IOException {
+    try (LatencyLog log = new LatencyLog(settings.out.resolve(CYCLE + ".hlog"))) {
+      Cycle cycle = new Cycle(cluster, dataset);
+      Cycle.Result result = cycle.run(settings.warmUp(), settings.idle(), settings.branches, log);
+      Files.writeString(settings.out.resolve(CYCLE + ".json"), Json.write(result));
+      cycle.cleanUp();
+      return result;
+    }
+  }
+
+  /**
+   * Adds up the files of the cycle and of every slice, and writes the latency series and its plot.
+   */
+  static Report report(Settings settings) throws IOException {
+    Cycle.Result cycle = read(Cycle.Result.class, settings.out.resolve(CYCLE + ".json"));
+    List<Report.Slice> slices = new ArrayList<>();
+    List<Path> logs = new ArrayList<>(List.of(settings.out.resolve(CYCLE + ".hlog")));
+    for (int slice = 0; slice < settings.slices; slice++) {
+      slices.add(read(Report.Slice.class, settings.out.resolve(SLICE + slice + ".json")));
+      logs.add(settings.out.resolve(SLICE + slice + ".hlog"));
+    }
+    LatencySeries series = LatencySeries.of("Anabranch", cycle.phases(), logs);
+    Files.writeString(settings.out.resolve("latency.csv"), series.csv());
+    Files.writeString(settings.out.resolve("latency.svg"), LatencyPlot.svg(List.of(series)));
+    Report report = Report.of(cycle, slices, logs);
+    Files.writeString(settings.out.resolve("report.json"), Json.write(report));
+    return report;
+  }
+
+  private static <T> T read(Class<T> type, Path file) throws IOException {
+    Settings.require(
+        Files.exists(file), file + " is missing: gather every machine's results in one folder");
+    return Json.readAnswer(type, Files.readString(file));
+  }
+}

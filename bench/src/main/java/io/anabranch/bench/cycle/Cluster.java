@@ -1,0 +1,91 @@
+package io.anabranch.bench.cycle;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.ClusterStatus;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
+import io.anabranch.api.config.CommandContext.Progress;
+import io.anabranch.bench.workload.Database;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * The cluster under test, with its commands run to their ends and shown on a progress bar.
+ *
+ * @param gateways the production gateways to spread connections over, or none for the catalog's
+ *     choice
+ */
+public record Cluster(ApiClient api, Progress progress, List<String> gateways) {
+  public Database production() {
+    return Database.of(api.url("production").url(), gateways);
+  }
+
+  public Database database(String name) {
+    return Database.of(api.url(name).url(), List.of());
+  }
+
+  public int shards() {
+    return productionNodes()
+            .flatMap(node -> node.shards().stream())
+            .mapToInt(ClusterStatus.Replica::shard)
+            .max()
+            .orElse(0)
+        + 1;
+  }
+
+  Stream<ClusterStatus.Node> productionNodes() {
+    return api.status().nodes().stream()
+        .filter(node ->
+            node.cluster() == ClusterStatus.Cluster.PRODUCTION
+                && node.role() == ClusterStatus.NodeRole.SHARD);
+  }
+
+  public void show(String activity, long done, long total) {
+    progress.update(activity, done, total, Operation.Unit.ROWS);
+  }
+
+  public void await(Operation started) {
+    api.await(
+        started,
+        operation ->
+            progress.update(
+                operation.activity(), operation.done(), operation.total(), operation.unit()));
+  }
+
+  public void createBranch(String branch) {
+    await(api.createBranch(branch, false, null));
+  }
+
+  public void dropBranch(String branch) {
+    await(api.dropBranch(branch));
+  }
+
+  /** Requests, approves and builds a merge, and returns when it is ready to swap. */
+  public void buildMerge(String branch) {
+    api.requestMerge(branch);
+    api.approveMerge(branch, null);
+    api.applyMerge(branch, true);
+    awaitMerge(branch, MergeStatus.State.READY);
+  }
+
+  public MergeStatus swap(String branch) {
+    api.swapMerge(branch);
+    return awaitMerge(branch, MergeStatus.State.MERGED);
+  }
+
+  private MergeStatus awaitMerge(String branch, MergeStatus.State expected) {
+    MergeStatus status =
+        api.awaitMerge(branch, now -> show("merge", now.rowsCopied(), now.rowsTotal()));
+    if (status.state() != expected) {
+      throw new ApiException(
+          Objects.requireNonNullElse(
+              status.problem(),
+              new Problem(
+                  Problem.Kind.FAILED, "the merge is " + status.state() + ", not " + expected)));
+    }
+    return status;
+  }
+}

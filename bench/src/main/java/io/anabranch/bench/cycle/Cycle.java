@@ -1,0 +1,111 @@
+package io.anabranch.bench.cycle;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.anabranch.api.MergeStatus;
+import io.anabranch.bench.cycle.Timeline.Role;
+import io.anabranch.bench.workload.Checker;
+import io.anabranch.bench.workload.Dataset;
+import io.anabranch.bench.workload.LatencyLog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The standard cycle: create a branch, alter the large table on it, and merge. */
+public final class Cycle {
+  public static final List<String> CHANGE =
+      List.of(
+          "DROP INDEX charges_by_invoice",
+          "ALTER TABLE charges ALTER COLUMN amount_cents TYPE bigint, ADD COLUMN tax_cents bigint GENERATED ALWAYS AS (amount_cents / 5) STORED",
+          "CREATE INDEX charges_by_status ON charges (account_id, status, invoice_id)");
+
+  private static final List<String> UNDO =
+      List.of(
+          "DROP INDEX charges_by_status",
+          "ALTER TABLE charges DROP COLUMN tax_cents, ALTER COLUMN amount_cents TYPE int",
+          "CREATE INDEX charges_by_invoice ON charges (account_id, invoice_id)");
+
+  /** How long the load is watched after the open transaction has committed. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(1);
+
+  /**
+   * What a cycle measured by itself. The load's latencies are in its logs.
+   *
+   * @param longestBlockMs the longest that the swap held a write, as the shards saw it
+   */
+  public record Result(
+      List<Timeline.Phase> phases,
+      long swapAttempts,
+      double longestBlockMs,
+      Checker.Result openTransaction,
+      Crowd.@Nullable Result branches) {}
+
+  private final Cluster cluster;
+  private final Dataset dataset;
+  private final Timeline timeline;
+  private final String branch =
+      "bench-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+
+  public Cycle(Cluster cluster, Dataset dataset) {
+    this.cluster = cluster;
+    this.dataset = dataset;
+    timeline = new Timeline(phase -> cluster.show(phase, 0, 0));
+  }
+
+  /**
+   * Merges the opposite change if an earlier cycle has run, so that loaded rows can serve again.
+   */
+  public void undoEarlier() {
+    if (cluster
+            .production()
+            .number(
+                "SELECT count(*) FROM information_schema.columns WHERE table_name = 'charges' AND column_name = 'tax_cents'")
+        > 0) {
+      cluster.createBranch(branch);
+      cluster.database(branch).execute(UNDO);
+      cluster.buildMerge(branch);
+      cluster.swap(branch);
+      cluster.dropBranch(branch);
+    }
+  }
+
+  /** Runs the cycle under a load that has just started, with so many branches live in all. */
+  public Result run(Duration warmUp, Duration idle, int branches, LatencyLog log) {
+    timeline.idle(warmUp, idle);
+    timeline.run("branch", Role.CYCLE, dataset.rows(), () -> cluster.createBranch(branch));
+    try (Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {
+      if (branches > 1) {
+        crowd.gather(branches - 1, idle, log);
+      }
+      timeline.run(
+          "alter", Role.CYCLE, dataset.rows(), () -> cluster.database(branch).execute(CHANGE));
+      timeline.run("merge", Role.CYCLE, dataset.rows(), () -> cluster.buildMerge(branch));
+      OpenTransaction open = new OpenTransaction(cluster.production());
+
+      timeline.run("swap", Role.CYCLE, 0, () -> cluster.swap(branch));
+      AtomicReference<Checker.Result> committed = new AtomicReference<>();
+      timeline.run(
+          "after",
+          Role.OTHER,
+          0,
+          () -> {
+            committed.set(open.finish());
+            sleepUninterruptibly(AFTERMATH);
+          });
+      MergeStatus merge = cluster.api().mergeStatus(branch);
+      return new Result(
+          timeline.phases(),
+          merge.swapAttempts(),
+          merge.longestBlockMs(),
+          Objects.requireNonNull(committed.get()),
+          branches > 1 ? crowd.result() : null);
+    }
+  }
+
+  /** Drops the branch of a cycle that has run. */
+  public void cleanUp() {
+    cluster.dropBranch(branch);
+  }
+}

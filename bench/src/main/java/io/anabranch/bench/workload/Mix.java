@@ -1,0 +1,20 @@
+package io.anabranch.bench.workload;
+
+/**
+ * What the load consists of, on this machine.
+ *
+ * @param skew the exponent of the Zipf distribution of keys
+ * @param crossShard the share of writes that are transactions on two accounts
+ * @param hotShard how many times each other shard's writes shard 0 gets
+ */
+public record Mix(
+    int writesPerSecond,
+    int readsPerSecond,
+    int connections,
+    double skew,
+    double crossShard,
+    double hotShard,
+    int shards) {
+  static final double INSERTS = 0.3;
+  static final double SIDE_TABLES = 0.05;
+}

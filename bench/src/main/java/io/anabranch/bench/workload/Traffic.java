@@ -1,0 +1,195 @@
+package io.anabranch.bench.workload;
+
+import io.anabranch.bench.workload.Ledger.Outcome;
+import io.anabranch.model.row.Sharding;
+import io.anabranch.model.type.Type;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** The live load: skewed updates, inserts and point reads, each entered in its table's ledger. */
+public final class Traffic implements AutoCloseable {
+  /** A prime above any slice's row count, by which popular rows are scattered over the table. */
+  private static final long SCATTER = 2_654_435_761L;
+
+  private static final int MAX_AMOUNT_ADDED = 100;
+  private static final int READ_CONNECTION_RATIO = 4;
+
+  private final Mix mix;
+  private final List<Target> targets;
+  private final AtomicReference<Checker.Result> surprises =
+      new AtomicReference<>(Checker.Result.NONE);
+  private final List<Pacer> pacers = new ArrayList<>();
+
+  /** A table, with its statements and its distribution of keys. */
+  private record Target(
+      Ledger ledger, DiscreteSampler ranks, String insert, String update, String select) {
+    static Target of(Ledger ledger, double skew) {
+      String table = ledger.part().table();
+      String byKey = " WHERE account_id = ? AND charge_id = ?";
+      return new Target(
+          ledger,
+          RejectionInversionZipfSampler.of(
+              () -> ThreadLocalRandom.current().nextLong(),
+              Math.toIntExact(ledger.part().rows()),
+              skew),
+          Charge.insertInto(table),
+          "UPDATE " + table + " SET amount_cents = amount_cents + ?, status = ?" + byKey,
+          "SELECT amount_cents, status, memo FROM " + table + byKey);
+    }
+  }
+
+  private record Update(long key, int amount, int status, Ledger.Row row, int ticket) {}
+
+  /** Starts the load. The first ledger is the large table's. */
+  public Traffic(Database database, List<Ledger> ledgers, Mix mix, LatencyLog log) {
+    this.mix = mix;
+    targets = ledgers.stream().map(ledger -> Target.of(ledger, mix.skew())).toList();
+    if (mix.readsPerSecond() > 0) {
+      pacers.add(
+          new Pacer(
+              database,
+              Math.ceilDiv(mix.connections(), READ_CONNECTION_RATIO),
+              mix.readsPerSecond(),
+              log.series(LatencyLog.Kind.READ),
+              this::read));
+    }
+    pacers.add(
+        new Pacer(
+            database,
+            mix.connections(),
+            mix.writesPerSecond(),
+            log.series(LatencyLog.Kind.WRITE),
+            this::write));
+  }
+
+  /**
+   * Returns the answers that were wrong as they came: stale reads, and updates that found no row.
+   */
+  public Checker.Result surprises() {
+    return Objects.requireNonNull(surprises.get());
+  }
+
+  private void write(Session session) throws SQLException {
+    RandomGenerator random = ThreadLocalRandom.current();
+    Target target =
+        (targets.size() > 1 && random.nextDouble() < Mix.SIDE_TABLES)
+            ? targets.get(random.nextInt(1, targets.size()))
+            : targets.getFirst();
+    if (random.nextDouble() < mix.crossShard()) {
+      // Rows are locked in key order, so these transactions cannot deadlock.
+      update(
+          session, target, LongStream.of(key(target), key(target)).distinct().sorted().toArray());
+    } else if (random.nextDouble() < Mix.INSERTS) {
+      insert(session, target);
+    } else {
+      update(session, target, key(target));
+    }
+  }
+
+  private long key(Target target) {
+    Dataset.Part part = target.ledger().part();
+    while (true) {
+      long row = target.ranks().sample() * SCATTER % part.rows();
+      long account = part.first() + row / Charge.PER_ACCOUNT;
+      if (ThreadLocalRandom.current().nextDouble() * mix.hotShard() < 1
+          || Sharding.shardOf(Type.BIGINT, account, mix.shards()) == 0) {
+        return Charge.key(account, (int) (row % Charge.PER_ACCOUNT) + 1);
+      }
+    }
+  }
+
+  private void insert(Session session, Target target) throws SQLException {
+    Charge charge = Charge.of(Charge.accountOf(key(target)), target.ledger().newId());
+    PreparedStatement insert = charge.bind(session.prepare(target.insert()));
+    Ledger.Row row = target.ledger().row(Charge.key(charge.account(), charge.id()));
+    try {
+      insert.executeUpdate();
+      row.inserted(Outcome.ACKNOWLEDGED);
+    } catch (SQLException e) {
+      row.inserted(outcomeOf(e));
+      throw e;
+    }
+  }
+
+  private void update(Session session, Target target, long... keys) throws SQLException {
+    PreparedStatement statement = session.prepare(target.update());
+    RandomGenerator random = ThreadLocalRandom.current();
+    List<Update> updates = new ArrayList<>();
+    for (long key : keys) {
+      Ledger.Row row = target.ledger().row(key);
+      updates.add(
+          new Update(
+              key,
+              1 + random.nextInt(MAX_AMOUNT_ADDED),
+              random.nextInt(Charge.STATUSES.size()),
+              row,
+              row.updating()));
+    }
+    Outcome outcome = Outcome.ACKNOWLEDGED;
+    try {
+      statement.getConnection().setAutoCommit(keys.length == 1);
+      for (Update update : updates) {
+        statement.setInt(1, update.amount());
+        statement.setString(2, Charge.STATUSES.get(update.status()));
+        if (withKey(statement, 3, update.key()).executeUpdate() != 1) {
+          surprise(target, update.key(), "was not found by an update");
+        }
+      }
+      // Turning auto-commit back on commits the open transaction.
+      statement.getConnection().setAutoCommit(true);
+    } catch (SQLException e) {
+      outcome = outcomeOf(e);
+      throw e;
+    } finally {
+      for (Update update : updates) {
+        update.row().updated(update.ticket(), update.amount(), update.status(), outcome);
+      }
+    }
+  }
+
+  /** Amounts only grow, so a read below what was acknowledged before it began is stale. */
+  private void read(Session session) throws SQLException {
+    Target target = targets.getFirst();
+    long key = key(target);
+    long least =
+        Charge.of(Charge.accountOf(key), Charge.idOf(key)).amount()
+            + target.ledger().peek(key).added();
+    try (ResultSet row = withKey(session.prepare(target.select()), 1, key).executeQuery()) {
+      if (!row.next() || row.getLong(1) < least) {
+        surprise(target, key, "was read without an acknowledged write");
+      }
+    }
+  }
+
+  private static PreparedStatement withKey(
+      PreparedStatement statement, int firstParameter, long key) throws SQLException {
+    statement.setLong(firstParameter, Charge.accountOf(key));
+    statement.setInt(firstParameter + 1, Charge.idOf(key));
+    return statement;
+  }
+
+  private static Outcome outcomeOf(SQLException failure) {
+    return Database.isOutcomeUnknown(failure) ? Outcome.UNKNOWN : Outcome.FAILED;
+  }
+
+  private void surprise(Target target, long key, String what) {
+    surprises.accumulateAndGet(
+        Checker.Result.wrong(Checker.name(target.ledger().part(), key) + " " + what),
+        Checker.Result::plus);
+  }
+
+  @Override
+  public void close() {
+    Parallel.forEach(pacers, pacers.size(), Pacer::close);
+  }
+}
