@@ -25,6 +25,7 @@ final class Route {
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration LOCATE_TIMEOUT = Duration.ofMillis(500);
+  private static final long SHORTEST_TRY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int REDIRECTS_WITHOUT_PAUSE = 2;
 
   private final Transport transport;
@@ -131,12 +132,19 @@ final class Route {
     @Nullable NodeId target;
 
     long sentNanos;
+
+    /**
+     * How long a try may take. A request that was lost is sent again, and a slow one gets longer.
+     */
+    long tryNanos;
+
     int tries;
     boolean mayHaveArrived;
     String problem = "";
 
     Call(Function<Boolean, ? extends Request<R>> request, Duration patience) {
       this.request = request;
+      this.tryNanos = Math.max(SHORTEST_TRY_NANOS, patience.toNanos() / 10);
       this.deadlineNanos = scheduler.nanos() + patience.toNanos();
     }
 
@@ -148,7 +156,8 @@ final class Route {
       target = to;
       sentNanos = scheduler.nanos();
       Duration timeout =
-          Duration.ofNanos(Math.max(deadlineNanos - sentNanos, WATCH_INTERVAL.toNanos()));
+          Duration.ofNanos(
+              Math.clamp(deadlineNanos - sentNanos, WATCH_INTERVAL.toNanos(), tryNanos));
       return () ->
           transport
               .call(to, shard, request.apply(repeated), timeout)
@@ -175,6 +184,9 @@ final class Route {
 
     private Runnable retry(CallException refusal) {
       NodeId tried = target;
+      if (scheduler.nanos() - sentNanos > tryNanos / 2) {
+        tryNanos *= 2;
+      }
       target = null;
       problem = refusal.getMessage();
       mayHaveArrived |= refusal instanceof CallException.OutcomeUnknown;

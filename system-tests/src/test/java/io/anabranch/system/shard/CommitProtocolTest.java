@@ -1,0 +1,295 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.raft.RaftStatus;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Locks and commits while messages are lost and leaders change at chosen steps. */
+class CommitProtocolTest extends ShardsTest {
+  @AfterEach
+  void stopListening() {
+    Failpoints.listen(null);
+  }
+
+  @Test
+  void aStatementWhoseAnswerIsLostWithItsLeaderAppliesOnceAndKeepsItsResult() {
+    NodeId old = shards.leader(0);
+    shards.lose((from, to) -> from.equals(old) && to.equals(Shards.GATEWAY));
+    var update = shards.spawn(() -> t.set(0, 1, "v", "v + 1").rows(session));
+    Session other = shards.gateway(new NodeId("other")).database(Shards.DATABASE).session();
+    shards.until(() -> t.get(0, 1).rows(other).equals(List.of("1|11")));
+    shards.isolate(old);
+
+    assertThat(update.join()).containsExactly("11");
+    assertThat(t.get(0, 1).rows(other)).containsExactly("1|11");
+  }
+
+  @Test
+  void aHotRowLosesNoIncrementWhileLeadersAreCutOff() {
+    var stop = new AtomicBoolean();
+    List<CompletableFuture<List<String>>> writers =
+        IntStream.range(0, 8)
+            .mapToObj(_ ->
+                shards.spawn(() -> {
+                  Session own = shards.session();
+                  List<String> seen = new ArrayList<>();
+                  while (!stop.get()) {
+                    seen.addAll(t.set(0, 1, "v", "v + 1").rows(own));
+                  }
+                  return seen;
+                }))
+            .toList();
+    for (int round = 0; round < 3; round++) {
+      NodeId old = shards.leader(0);
+      shards.isolate(old);
+      shards.until(() -> !shards.leader(0).equals(old));
+      shards.heal();
+      shards.until(() ->
+          shards.status(old).role() == RaftStatus.Role.FOLLOWER && shards.status(old).caughtUp());
+    }
+    stop.set(true);
+
+    List<String> seen = writers.stream().flatMap(writer -> writer.join().stream()).toList();
+    assertThat(new HashSet<>(seen)).hasSize(seen.size());
+    assertThat(t.get(0, 1).rows(session)).containsExactly("1|" + (10 + seen.size()));
+  }
+
+  @Test
+  void aDeposedLeaderServesNoStaleRead() {
+    NodeId old = shards.leader(0);
+    t.get(0, 1).rows(session);
+    shards.lose((from, to) ->
+        (from.equals(old) || to.equals(old))
+            && !from.equals(Shards.GATEWAY)
+            && !to.equals(Shards.GATEWAY));
+    t.set(0, 1, "v", "99")
+        .count(shards.gateway(new NodeId("other")).database(Shards.DATABASE).session());
+
+    assertThat(t.get(0, 1).rows(session)).containsExactly("1|99");
+  }
+
+  @Test
+  void anOpenTransactionDiesWithItsLeaderOnEveryShard() {
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "0").count(transaction);
+    t.set(1, 1, "v", "0").count(transaction);
+    shards.changeLeader(1);
+
+    assertThat(stateOf(transaction::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(t.lock(0, 1).rows(session)).containsExactly("1|10");
+    assertThat(t.lock(1, 1).rows(session)).containsExactly("1|10");
+  }
+
+  @Test
+  void aCommitIsWholeOrAbsentWhicheverStepLosesEveryLeader() {
+    int expected = 10;
+    for (String step :
+        List.of("commit.prepared", "commit.deciding", "commit.decided", "commit.concluding")) {
+      List<NodeId> leaders = List.of(shards.leader(0), shards.leader(1));
+      var reached = new AtomicBoolean();
+      Failpoints.listen(name -> {
+        if (name.equals(step) && !reached.getAndSet(true)) {
+          shards.lose((from, to) -> leaders.contains(from) || leaders.contains(to));
+        }
+      });
+      Transaction transaction = session.begin();
+      t.set(0, 1, "v", "v + 1").count(transaction);
+      t.set(1, 1, "v", "v + 1").count(transaction);
+      if (step.equals("commit.prepared") || step.equals("commit.deciding")) {
+        assertThat(stateOf(transaction::commit)).as(step).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+      } else {
+        transaction.commit();
+        assertThat(session.lastCommit()).as(step).containsOnlyKeys(0, 1);
+        expected++;
+      }
+
+      assertThat(t.set(0, 1, "v", "v").rows(session)).as(step).containsExactly("" + expected);
+      assertThat(t.set(1, 1, "v", "v").rows(session)).as(step).containsExactly("" + expected);
+      shards.heal();
+      shards.until(() ->
+          leaders.stream()
+              .map(shards::status)
+              .allMatch(status -> status.role() == RaftStatus.Role.FOLLOWER && status.caughtUp()));
+    }
+  }
+
+  @Test
+  void aDeadlockAcrossShardsFailsExactlyOne() {
+    Transaction first = shards.session().begin();
+    Transaction second = shards.session().begin();
+    t.set(0, 1, "v", "1").count(first);
+    t.set(1, 1, "v", "2").count(second);
+    BiFunction<Transaction, TestTable.Statement, CompletableFuture<SqlState>> finish =
+        (transaction, statement) ->
+            shards.spawn(() -> {
+              try {
+                statement.count(transaction);
+                transaction.commit();
+                return SqlState.SUCCESSFUL_COMPLETION;
+              } catch (SqlException e) {
+                transaction.rollback();
+                return e.state();
+              }
+            });
+    var one = finish.apply(first, t.set(1, 1, "v", "1"));
+    var two = finish.apply(second, t.set(0, 1, "v", "2"));
+
+    assertThat(List.of(one.join(), two.join()))
+        .containsExactlyInAnyOrder(SqlState.SUCCESSFUL_COMPLETION, SqlState.DEADLOCK_DETECTED);
+    assertThat(t.get(0, 1).rows(session)).isEqualTo(t.get(1, 1).rows(session));
+  }
+
+  @Test
+  void aDeadGatewaysLocksAreFreedAndALiveOnesAreKept() {
+    NodeId doomed = new NodeId("doomed");
+    Transaction abandoned = shards.gateway(doomed).database(Shards.DATABASE).session().begin();
+    Transaction idle = shards.session().begin();
+    t.set(0, 2, "v", "21").count(idle);
+    t.set(0, 1, "v", "0").count(abandoned);
+    shards.isolate(doomed);
+
+    assertThat(t.set(0, 1, "v", "v + 1").rows(session)).containsExactly("11");
+    idle.commit();
+    assertThat(t.get(0, 2).rows(session)).containsExactly("2|21");
+    shards.heal();
+    assertThat(stateOf(abandoned::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void aCancelEndsALockWait() {
+    Transaction holder = shards.session().begin();
+    t.lock(0, 1).count(holder);
+    var waiter = shards.spawn(() -> t.delete(0, 1).count(session));
+    untilWaiting(0, 1);
+    session.cancel();
+
+    assertThat(stateOf(waiter::join)).isEqualTo(SqlState.QUERY_CANCELED);
+    holder.commit();
+    assertThat(t.get(0, 1).rows(shards.session())).containsExactly("1|10");
+  }
+
+  @Test
+  void aLongScanReadsOneSnapshotAcrossWritesAndASwap() {
+    t.insertAll(0, IntStream.rangeClosed(3, 50_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
+        .count(session);
+    TestTable.Statement scan = t.scan(0);
+    Result result = session.execute(scan.plan(), scan.shards());
+    t.delete(0, 50_000).count(shards.session());
+    shards.alter("ALTER TABLE t ALTER v TYPE bigint USING v * 2");
+
+    List<String> rows = TestTable.text(result);
+    assertThat(rows.size()).isEqualTo(50_000);
+    assertThat(rows.getLast()).isEqualTo("50000|7");
+  }
+
+  @Test
+  void aReplicaThatFellOffTheLogCatchesUpFromASnapshot() {
+    NodeId leader = shards.leader(0);
+    List<NodeId> followers =
+        shards.replicas(0).stream().filter(node -> !node.equals(leader)).toList();
+    shards.stop(followers.getFirst());
+    for (int from = 100; from < 200_000; from += 5000) {
+      t.insertAll(
+              0,
+              IntStream.range(from, from + 5000).mapToObj(id -> List.<Object>of(id, id)).toList())
+          .count(session);
+    }
+    shards.alter("CREATE INDEX ON t (v)");
+    shards.start(followers.getFirst());
+    shards.until(() -> shards.status(followers.getFirst()).caughtUp());
+    shards.until(() -> {
+      shards.changeLeader(0);
+      return shards.leader(0).equals(followers.getFirst());
+    });
+
+    assertThat(shards.table("t").scan(0).rows(session).size()).isEqualTo(200_002);
+  }
+
+  @Test
+  void aCutSplitsNoTransaction() {
+    var stop = new AtomicBoolean();
+    List<CompletableFuture<List<SortedMap<Integer, Long>>>> writers =
+        IntStream.rangeClosed(1, 2)
+            .mapToObj(id ->
+                shards.spawn(() -> {
+                  Session own = shards.session();
+                  List<SortedMap<Integer, Long>> commits = new ArrayList<>();
+                  while (!stop.get()) {
+                    Transaction transaction = own.begin();
+                    t.set(0, id, "v", "v + 1").count(transaction);
+                    t.set(1, id, "v", "v - 1").count(transaction);
+                    transaction.commit();
+                    commits.add(own.lastCommit());
+                  }
+                  return commits;
+                }))
+            .toList();
+    var cuts = new ArrayList<List<CutRequests.Marked>>();
+    var cutId = new AtomicLong();
+    shards.until(() -> {
+      boolean held =
+          shards.all(new CutRequests.Hold(cutId.incrementAndGet())).stream()
+              .allMatch(CutRequests.Held::standing);
+      List<CutRequests.Marked> marks = shards.all(new CutRequests.Mark(cutId.get()));
+      if (held && marks.stream().allMatch(CutRequests.Marked::valid)) {
+        cuts.add(marks);
+      }
+      return cuts.size() == 100;
+    });
+    stop.set(true);
+
+    List<SortedMap<Integer, Long>> commits =
+        writers.stream().flatMap(writer -> writer.join().stream()).toList();
+    assertThat(commits).hasSizeGreaterThan(20);
+    for (var cut : cuts) {
+      assertThat(commits)
+          .allMatch(commit ->
+              (commit.get(0) < cut.get(0).position()) == (commit.get(1) < cut.get(1).position()));
+    }
+  }
+
+  @Test
+  void aHoldThatNobodyEndsExpiresAndVoidsItsCut() {
+    shards.all(new CutRequests.Hold(1));
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "0").count(transaction);
+    t.set(1, 1, "v", "0").count(transaction);
+    transaction.commit();
+
+    assertThat(shards.all(new CutRequests.Mark(1))).anyMatch(marked -> !marked.valid());
+  }
+
+  @Test
+  void theBranchClusterCannotWrite() {
+    for (NodeKind kind : List.of(NodeKind.BRANCH_GATEWAY, NodeKind.BRANCH_SHARD)) {
+      Session outsider =
+          new ClusterClient(shards.router(new NodeId(kind.name()), kind), shards.scheduler)
+              .database(Shards.DATABASE)
+              .session();
+      assertThat(stateOf(() -> t.delete(0, 1).count(outsider)))
+          .isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE);
+    }
+    assertThat(t.get(0, 1).rows(session)).containsExactly("1|10");
+  }
+}

@@ -1,0 +1,249 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.branching.production.ProductionRole;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.raft.RaftStatus;
+import io.anabranch.raft.RaftTuning;
+import io.anabranch.shard.ShardConfig;
+import io.anabranch.shard.ShardServer;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.store.Storage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Production's shards in this process, each replica a node of its own, with the test as their
+ * gateway and their catalog. It can so stop a switch between any two steps, and lose any message.
+ */
+final class Shards implements AutoCloseable {
+  static final int COUNT = 2;
+  static final NodeId GATEWAY = new NodeId("gateway");
+  static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
+
+  final Scheduler scheduler = new SystemScheduler();
+  final Router catalog;
+  final ClusterClient client;
+
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final Storage storage = Storage.start(256 << 20, scheduler);
+  private final List<List<NodeId>> replicas =
+      IntStream.range(0, COUNT)
+          .mapToObj(shard ->
+              IntStream.range(0, 3)
+                  .mapToObj(replica -> new NodeId("s" + shard + "r" + replica))
+                  .toList())
+          .toList();
+  private final Map<NodeId, ShardServer> servers = new ConcurrentHashMap<>();
+  private final AtomicLong ids = new AtomicLong();
+  private final Path folder;
+  private long switchId;
+
+  Shards(Path folder) {
+    this.folder = folder;
+    replicas.stream().flatMap(List::stream).forEach(this::start);
+    catalog =
+        new Router(network.join(new NodeId("catalog"), NodeKind.CATALOG), scheduler, replicas);
+    client = gateway(GATEWAY);
+  }
+
+  ClusterClient gateway(NodeId id) {
+    return new ClusterClient(router(id, NodeKind.PRODUCTION_GATEWAY), scheduler);
+  }
+
+  Router router(NodeId id, NodeKind kind) {
+    return new Router(network.join(id, kind), scheduler, replicas);
+  }
+
+  Session session() {
+    return client.database(DATABASE).session();
+  }
+
+  Schema schema() {
+    return catalog.ask(0, new ShardRequests.ReadSchema(DATABASE));
+  }
+
+  TestTable table(String name) {
+    return new TestTable(schema(), name);
+  }
+
+  List<NodeId> replicas(int shard) {
+    return replicas.get(shard);
+  }
+
+  NodeId leader(int shard) {
+    catalog.ask(shard, new ShardRequests.ReadPosition(DATABASE));
+    return catalog.leader(shard);
+  }
+
+  void lose(BiPredicate<NodeId, NodeId> fromTo) {
+    network.lose(fromTo);
+  }
+
+  void isolate(NodeId node) {
+    lose((from, to) -> from.equals(node) || to.equals(node));
+  }
+
+  void heal() {
+    lose((_, _) -> false);
+  }
+
+  /** Moves a shard's leadership, which loses whatever the leader held in memory. */
+  void changeLeader(int shard) {
+    NodeId old = leader(shard);
+    until(() -> {
+      scheduler.await(servers.get(old).raft().handOver());
+      return !leader(shard).equals(old);
+    });
+  }
+
+  void start(NodeId node) {
+    int shard =
+        IntStream.range(0, COUNT)
+            .filter(candidate -> replicas.get(candidate).contains(node))
+            .findFirst()
+            .orElseThrow();
+    Transport transport = network.join(node, NodeKind.PRODUCTION_SHARD);
+    var config =
+        new ShardConfig(
+            folder.resolve(node.name()),
+            shard,
+            NodeKind.PRODUCTION_SHARD,
+            replicas,
+            null,
+            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20));
+    servers.put(
+        node,
+        ShardServer.start(
+            config,
+            transport,
+            scheduler,
+            storage,
+            host ->
+                new ProductionRole(
+                    host, transport, new LogRetention(64 << 20, Duration.ofHours(1)))));
+  }
+
+  void stop(NodeId node) {
+    servers.remove(node).close();
+    network.leave(node);
+  }
+
+  RaftStatus status(NodeId node) {
+    return servers.get(node).status();
+  }
+
+  <T> CompletableFuture<T> spawn(Supplier<T> task) {
+    return scheduler.spawn("test", task);
+  }
+
+  void until(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime()).as("the time to wait for a condition").isLessThan(deadline);
+      scheduler.sleep(Duration.ofMillis(5));
+    }
+  }
+
+  /** Runs a whole switch. */
+  void alter(String ddl) {
+    build(ddl);
+    swap(1);
+  }
+
+  /** Begins a switch, and waits until every shard is ready. */
+  void build(String ddl) {
+    Schema schema = schema();
+    SchemaChange change =
+        SchemaEditor.apply(schema, ddl, new EditContext(ids::incrementAndGet, Instant.EPOCH, 1))
+            .change();
+    all(
+        new SwitchRequests.Begin(
+            DATABASE, ++switchId, new SwitchPlan(schema.version(), change, null)));
+    until(() -> phases().stream().allMatch(phase -> phase == Phase.READY));
+  }
+
+  void swap(long attempt) {
+    assertThat(arm(attempt)).containsOnly(Phase.ARMED);
+    assertThat(decide(attempt, Outcome.COMMIT)).isEqualTo(Outcome.COMMIT);
+    for (int shard = 0; shard < COUNT; shard++) {
+      assertThat(finish(shard, attempt, Outcome.COMMIT).phase()).isEqualTo(Phase.SWAPPED);
+    }
+  }
+
+  List<Phase> arm(long attempt) {
+    return all(new SwitchRequests.Arm(DATABASE, switchId, attempt)).stream()
+        .map(Progress::phase)
+        .toList();
+  }
+
+  Outcome decide(long attempt, Outcome proposed) {
+    return catalog.ask(0, new SwitchRequests.Decide(DATABASE, switchId, attempt, proposed));
+  }
+
+  Progress finish(int shard, long attempt, Outcome outcome) {
+    return catalog.ask(shard, new SwitchRequests.Finish(DATABASE, switchId, attempt, outcome));
+  }
+
+  Progress cancel(int shard) {
+    return catalog.ask(shard, new SwitchRequests.Cancel(DATABASE, switchId));
+  }
+
+  List<Progress> progress() {
+    return all(new SwitchRequests.Watch(DATABASE, switchId, 0));
+  }
+
+  List<Phase> phases() {
+    return progress().stream().map(Progress::phase).toList();
+  }
+
+  <R> List<R> all(Request<R> request) {
+    return scheduler.await(catalog.callAll(request, Router.PATIENCE));
+  }
+
+  @Override
+  public void close() {
+    heal();
+    List.copyOf(servers.keySet()).stream()
+        .map(node ->
+            spawn(() -> {
+              stop(node);
+              return node;
+            }))
+        .toList()
+        .forEach(CompletableFuture::join);
+    network.close();
+    storage.close();
+  }
+}

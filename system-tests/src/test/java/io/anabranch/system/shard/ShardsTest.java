@@ -1,0 +1,65 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.client.RejectedRowException;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.shard.leader.PeerRequests;
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test shards of its own, with a table that holds rows 1 and 2 on each. */
+abstract class ShardsTest {
+  @TempDir Path folder;
+  Shards shards;
+  Session session;
+  TestTable t;
+
+  @BeforeEach
+  void startShards() {
+    shards = new Shards(folder);
+    shards.alter("CREATE TABLE t (k bigint, id bigint, v integer, PRIMARY KEY (k, id))");
+    session = shards.session();
+    t = shards.table("t");
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      t.insertAll(shard, List.of(List.of(1, 10), List.of(2, 20))).count(session);
+    }
+  }
+
+  @AfterEach
+  void stopShards() {
+    shards.close();
+  }
+
+  static SqlState stateOf(ThrowingCallable statement) {
+    Throwable failure = catchThrowable(statement);
+    assertThat(failure).as("the statement's failure").isNotNull();
+    return switch (Futures.cause(failure)) {
+      case SqlException error -> error.state();
+      case RejectedRowException rejected -> rejected.error().state();
+      case Throwable other -> throw new AssertionError(other);
+    };
+  }
+
+  /** Waits until a shard has the given number of lock waits. */
+  void untilWaiting(int shard, int waits) {
+    Router peer = shards.router(new NodeId("observer"), NodeKind.PRODUCTION_SHARD);
+    shards.until(() -> peer.ask(shard, new PeerRequests.ListWaits()).edges().size() == waits);
+  }
+
+  /** Returns whether the message is between the two shards. */
+  boolean between(int sender, int receiver, NodeId from, NodeId to) {
+    return shards.replicas(sender).contains(from) && shards.replicas(receiver).contains(to);
+  }
+}

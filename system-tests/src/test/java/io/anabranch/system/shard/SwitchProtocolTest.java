@@ -1,0 +1,294 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlState;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.protocol.client.Transaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The schema switch, stopped between its steps while writes meet it. */
+class SwitchProtocolTest extends ShardsTest {
+  private static final String WIDEN =
+      "ALTER TABLE t ALTER v TYPE bigint, ADD w bigint GENERATED ALWAYS AS (v / 5) STORED";
+  private static final String UNIQUE = "CREATE UNIQUE INDEX ON t (k, v)";
+
+  @AfterEach
+  void stopListening() {
+    Failpoints.listen(null);
+  }
+
+  @Test
+  void aLateDuplicateStandsAndBlocksTheSwitchUntilItIsFixed() {
+    shards.build(UNIQUE);
+    t.insert(1, 3, 10).count(session);
+
+    assertThat(shards.arm(1)).containsExactly(Phase.ARMED, Phase.READY);
+    assertThat(shards.progress().get(1).misfits().count()).isPositive();
+    assertThat(t.scan(1).rows(session)).containsExactly("1|10", "2|20", "3|10");
+
+    t.delete(1, 3).count(session);
+    shards.swap(2);
+    assertThat(stateOf(() -> shards.table("t").insert(1, 3, 10).count(session)))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
+  void aWriteThatDoesNotFitAnArmedShardWins() {
+    shards.build(UNIQUE);
+    shards.arm(1);
+    t.insert(1, 3, 10).count(session);
+
+    assertThat(shards.decide(1, Outcome.COMMIT)).isEqualTo(Outcome.ABORT);
+    assertThat(t.get(1, 3).rows(session)).containsExactly("3|10");
+  }
+
+  @Test
+  void aWriteThatDoesNotFitIsJudgedByTheNewSchemaOnceCommitIsDecided() {
+    shards.build(UNIQUE);
+    shards.arm(1);
+    shards.decide(1, Outcome.COMMIT);
+
+    assertThatThrownBy(() -> t.insert(1, 3, 10).count(session))
+        .isInstanceOf(StaleSchemaException.class);
+    TestTable after = new TestTable(shards.client.database(Shards.DATABASE).schema(), "t");
+    assertThat(stateOf(() -> after.insert(1, 3, 10).count(session)))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
+  void writesThatFitPassAnArmedShardWhoseDecisionIsOutOfReachAndOthersFail() {
+    shards.build(UNIQUE);
+    shards.arm(1);
+    shards.lose((from, to) -> between(1, 0, from, to));
+
+    assertThat(t.insert(1, 3, 30).count(session)).isEqualTo(1);
+    assertThat(stateOf(() -> t.insert(1, 4, 10).count(session)))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(t.scan(1).rows(session)).containsExactly("1|10", "2|20", "3|30");
+  }
+
+  @Test
+  void anAttemptWhoseCoordinatorHangsAbortsItselfAndARetrySucceeds() {
+    shards.build(WIDEN);
+    shards.arm(1);
+    shards.until(() -> shards.phases().stream().allMatch(phase -> phase == Phase.READY));
+
+    assertThat(shards.decide(1, Outcome.COMMIT)).isEqualTo(Outcome.ABORT);
+    assertThat(shards.arm(1)).doesNotContain(Phase.ARMED);
+    shards.swap(2);
+    assertThat(shards.table("t").get(1, 1).rows(session)).containsExactly("1|10|2");
+  }
+
+  @Test
+  void aDecidedSwitchFinishesWithoutItsCoordinatorAndThroughNewLeaders() {
+    shards.build(WIDEN);
+    shards.arm(1);
+    shards.decide(1, Outcome.COMMIT);
+    shards.changeLeader(1);
+    shards.until(() -> shards.phases().stream().allMatch(phase -> phase == Phase.SWAPPED));
+
+    long position = shards.progress().get(1).swapPosition();
+    assertThat(shards.finish(1, 1, Outcome.COMMIT).swapPosition()).isEqualTo(position).isPositive();
+    assertThat(shards.decide(1, Outcome.ABORT)).isEqualTo(Outcome.COMMIT);
+    assertThat(shards.cancel(0).phase()).isEqualTo(Phase.SWAPPED);
+    assertThat(shards.schema().version()).isEqualTo(2);
+  }
+
+  @Test
+  void aStatementOnTheNewSchemaMakesAnArmedShardSwap() {
+    shards.build(WIDEN);
+    shards.arm(1);
+    shards.decide(1, Outcome.COMMIT);
+    shards.finish(0, 1, Outcome.COMMIT);
+
+    assertThat(shards.table("t").get(1, 2).rows(session)).containsExactly("2|20|4");
+    assertThatThrownBy(() -> t.get(1, 2).rows(session)).isInstanceOf(StaleSchemaException.class);
+  }
+
+  @Test
+  void aCancelledSwitchCannotBeRevived() {
+    shards.build(WIDEN);
+    shards.arm(1);
+    assertThat(shards.cancel(0).phase()).isEqualTo(Phase.CANCELLED);
+
+    assertThat(shards.decide(1, Outcome.COMMIT)).isEqualTo(Outcome.ABORT);
+    assertThat(shards.cancel(1).phase()).isEqualTo(Phase.CANCELLED);
+    assertThat(shards.arm(2)).containsOnly(Phase.CANCELLED);
+    assertThat(t.get(1, 1).rows(session)).containsExactly("1|10");
+  }
+
+  @Test
+  void anOpenTransactionRidesThroughTwoSwapsWithItsLocksAndSavepoints() {
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "15").count(transaction);
+    t.insert(1, 3, 35).count(transaction);
+    int savepoint = transaction.mark();
+    t.set(0, 1, "v", "95").count(transaction);
+    shards.alter(WIDEN);
+    shards.alter(UNIQUE);
+    TestTable after = shards.table("t");
+
+    assertThat(stateOf(() -> after.lock(0, 1).count(shards.session())))
+        .isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    assertThat(after.get(0, 1).rows(transaction)).containsExactly("1|95|19");
+    transaction.rollbackTo(savepoint);
+    transaction.commit();
+    assertThat(after.get(0, 1).rows(session)).containsExactly("1|15|3");
+    assertThat(after.get(1, 3).rows(session)).containsExactly("3|35|7");
+  }
+
+  @Test
+  void anOpenTransactionWhoseWritesDoNotFitFailsAlone() {
+    Transaction misfit = shards.session().begin();
+    Transaction fit = shards.session().begin();
+    t.insert(0, 3, 10).count(misfit);
+    t.insert(0, 4, 40).count(fit);
+    shards.alter(UNIQUE);
+
+    assertThat(stateOf(misfit::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    fit.commit();
+    assertThat(shards.table("t").scan(0).rows(session)).containsExactly("1|10", "2|20", "4|40");
+  }
+
+  @Test
+  void whatWasReadBeforeARewriteCannotBeWrittenAfterItOnAnyShard() {
+    Transaction reader = shards.session().begin();
+    Transaction writer = shards.session().begin();
+    t.get(0, 1).rows(reader);
+    t.set(0, 2, "v", "21").count(writer);
+    shards.alter("ALTER TABLE t ALTER v TYPE bigint USING v * 100");
+    TestTable after = shards.table("t");
+
+    assertThat(stateOf(() -> after.set(1, 1, "v", "11").count(reader)))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    writer.commit();
+    assertThat(after.scan(0).rows(session)).containsExactly("1|1000", "2|2100");
+  }
+
+  @Test
+  void aNewPrimaryKeyFailsOpenWritersAndFreesTheirLocks() {
+    Transaction writer = shards.session().begin();
+    t.set(0, 1, "v", "11").count(writer);
+    shards.alter("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v)");
+
+    assertThat(shards.table("t").lock(0, 10).rows(session)).containsExactly("1|10");
+    assertThat(stateOf(writer::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void aPreparedTransactionIsTranslatedToANewKeyAndNeverFailed() {
+    shards.build("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v)");
+    CompletableFuture<?> commit =
+        decidedButNotConcluded(
+            t.set(0, 1, "v", "11"),
+            t.set(1, 1, "v", "11"),
+            t.set(0, 2, "v", "10"),
+            t.set(1, 2, "v", "10"));
+    shards.swap(1);
+    shards.changeLeader(0);
+    shards.changeLeader(1);
+    shards.heal();
+    commit.join();
+
+    TestTable after = shards.table("t");
+    assertThat(after.scan(0).rows(session)).containsExactly("2|10", "1|11");
+    assertThat(after.scan(1).rows(session)).containsExactly("2|10", "1|11");
+  }
+
+  @Test
+  void aPreparedTransactionThatDoesNotFitStopsTheVote() {
+    shards.build(UNIQUE);
+    CompletableFuture<?> commit = decidedButNotConcluded(t.insert(0, 3, 10), t.insert(1, 3, 10));
+
+    assertThat(shards.arm(1)).doesNotContain(Phase.ARMED);
+    shards.heal();
+    commit.join();
+    assertThat(shards.progress()).allMatch(progress -> progress.misfits().count() > 0);
+  }
+
+  @Test
+  void everyWriteAcknowledgedThroughManySwapsIsInTheNewTable() {
+    var stop = new AtomicBoolean();
+    List<CompletableFuture<Integer>> writers =
+        IntStream.range(0, 8)
+            .mapToObj(writer ->
+                shards.spawn(() -> {
+                  Session own = shards.session();
+                  int shard = writer % Shards.COUNT;
+                  int rounds = 0;
+                  for (; !stop.get(); rounds++) {
+                    int id = 1_000_000 * (writer + 1) + 2 * rounds;
+                    planned(table -> table.insert(shard, id, id).count(own));
+                    planned(table -> table.set(shard, id, "id", "id + 1").count(own));
+                    planned(table -> table.set(shard, 1, "v", "v + 1").count(own));
+                  }
+                  return rounds;
+                }))
+            .toList();
+    for (int i = 0; i < 6; i++) {
+      shards.alter(
+          "ALTER TABLE t ALTER v TYPE "
+              + (i % 2 == 0 ? "bigint" : "integer")
+              + "; CREATE INDEX ON t (v)");
+    }
+    stop.set(true);
+
+    List<Integer> rounds = writers.stream().map(CompletableFuture::join).toList();
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      var expected = new ArrayList<>(List.of("", "2|20"));
+      int increments = 0;
+      for (int writer = shard; writer < rounds.size(); writer += Shards.COUNT) {
+        increments += rounds.get(writer);
+        for (int round = 0; round < rounds.get(writer); round++) {
+          int id = 1_000_000 * (writer + 1) + 2 * round;
+          expected.add((id + 1) + "|" + id);
+        }
+      }
+      expected.set(0, "1|" + (10 + increments));
+      assertThat(increments).isPositive();
+      assertThat(shards.table("t").scan(shard).rows(session)).isEqualTo(expected);
+    }
+  }
+
+  /** Does as a gateway does: plans on the cached schema, and again if that was stale. */
+  private void planned(Consumer<TestTable> statement) {
+    try {
+      statement.accept(new TestTable(shards.client.database(Shards.DATABASE).schema(), "t"));
+    } catch (StaleSchemaException e) {
+      planned(statement);
+    }
+  }
+
+  /** Leaves a transaction prepared on one shard until the network heals. */
+  private CompletableFuture<?> decidedButNotConcluded(TestTable.Statement... statements) {
+    var decided = new CompletableFuture<Void>();
+    Failpoints.listen(name -> {
+      if (name.equals("commit.decided") && decided.complete(null)) {
+        shards.lose((from, to) -> between(0, 1, from, to) || between(1, 0, from, to));
+      }
+    });
+    Transaction transaction = shards.session().begin();
+    Stream.of(statements).forEach(statement -> statement.count(transaction));
+    var commit =
+        shards.spawn(() -> {
+          transaction.commit();
+          return transaction;
+        });
+    decided.join();
+    return commit;
+  }
+}
