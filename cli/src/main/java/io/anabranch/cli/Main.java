@@ -6,6 +6,8 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.Size;
+import io.anabranch.bench.BenchCommand;
+import io.anabranch.bench.DemoCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
@@ -39,6 +41,8 @@ public final class Main {
           new Entry("merge", () -> new MergeCommand()),
           new Entry("user", () -> new UserCommand()),
           new Entry("audit", () -> new ClusterCommands.Audit()),
+          new Entry("bench", () -> new BenchCommand()),
+          new Entry("demo", () -> new DemoCommand()),
           new Entry("config", () -> new ConfigCommand()),
           new Entry("node", () -> new NodeCommand()),
           new Entry("restart", () -> new RestartCommand()),
