@@ -56,8 +56,13 @@ public final class Parameters {
     return expr;
   }
 
+  /**
+   * A scope may number values of its own after the client's parameters, and those are left alone.
+   */
   private void note(Expr expr) {
-    if (expr instanceof Expr.Parameter(Type type, int index) && !type.equals(Type.UNKNOWN)) {
+    if (expr instanceof Expr.Parameter(Type type, int index)
+        && !type.equals(Type.UNKNOWN)
+        && index < types.size()) {
       Type known = types.set(index, type);
       if (known != null && !known.equals(type)) {
         throw new SqlException(

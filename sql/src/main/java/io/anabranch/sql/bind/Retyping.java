@@ -42,8 +42,23 @@ public final class Retyping {
     return rebuild(
         expr,
         operands(expr, Retyping::withoutCoercion).stream()
-            .map(operand -> rebind(operand, columns))
+            .map(operand -> rebindOperand(expr, operand, columns))
             .toList());
+  }
+
+  /**
+   * PostgreSQL's operators and functions read a varchar as text, and go on doing so whatever it
+   * becomes.
+   */
+  private static Expr rebindOperand(
+      Expr parent, Expr operand, Map<ColumnId, ? extends Expr> columns) {
+    Expr rebound = rebind(operand, columns);
+    boolean readAsText =
+        operand.type().kind() == Type.Kind.VARCHAR
+            && (parent instanceof Expr.Call
+                || parent instanceof Expr.Compare
+                || parent instanceof Expr.In);
+    return readAsText && !rebound.type().isText() ? Typing.cast(rebound, Type.TEXT) : rebound;
   }
 
   /** Rebinds a value that is stored in a column, whose own type may be new too. */

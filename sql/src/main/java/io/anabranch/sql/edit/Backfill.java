@@ -3,6 +3,7 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -36,6 +37,11 @@ final class Backfill {
     this.context = context;
     this.readable = new ArrayList<>(table.columns);
     this.readableValues = new HashMap<>(table.values);
+  }
+
+  /** Returns whether a column still has the type that it had before the statement. */
+  boolean canRead(Column column) {
+    return readable.stream().map(Column::reference).anyMatch(column.reference()::equals);
   }
 
   /** Lets later actions read a new column. */
@@ -77,9 +83,13 @@ final class Backfill {
     Expr overOrigin =
         RowMapping.bounded(
             Exprs.substitute(Exprs.readLiterals(value, context.environment()), readableValues));
-    table.values.put(
-        column.id(),
-        Exprs.pin(overOrigin, context.environment(), seed, table.origin.layout().keyReferences()));
+    Expr pinned =
+        Exprs.pin(overOrigin, context.environment(), seed, table.origin.layout().keyReferences());
+    if (Exprs.columns(pinned).isEmpty()) {
+      // What would fail on every row fails now, even if the table is empty.
+      Evaluator.constant(pinned, List.of(), context.environment());
+    }
+    table.values.put(column.id(), pinned);
   }
 
   private Binder binder() {

@@ -135,7 +135,8 @@ final class ColumnEdits {
   void setType(TableAction.SetType set) {
     Column old = table.column(set.column());
     Column column = old.withType(Binder.type(set.type()));
-    if (retyped.put(column.id(), column.reference()) != null) {
+    retyped.put(column.id(), column.reference());
+    if (!backfill.canRead(old)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "cannot alter type of column \"" + column.name() + "\" twice");
@@ -263,8 +264,7 @@ final class ColumnEdits {
 
   private static void refuseUsing(@Nullable Term using) {
     if (using != null) {
-      throw new SqlException(
-          SqlState.INVALID_COLUMN_DEFINITION, "cannot specify USING for a generated column");
+      throw SqlException.unsupported("USING on a generated column");
     }
   }
 }

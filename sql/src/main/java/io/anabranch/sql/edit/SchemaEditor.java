@@ -9,8 +9,10 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
@@ -104,6 +106,22 @@ public final class SchemaEditor {
     if (create.shardKey() != null) {
       table.shardKey = table.column(create.shardKey()).id();
     }
-    new ConstraintEdits(schema, table).addAll(create.constraints());
+    new ConstraintEdits(schema, table).addAll(withoutRepeats(create.constraints()));
+  }
+
+  /** In CREATE TABLE, PostgreSQL leaves out an unnamed unique constraint that repeats a key. */
+  private static List<Ddl.Constraint> withoutRepeats(List<Ddl.Constraint> constraints) {
+    Set<List<String>> keys = new HashSet<>();
+    constraints.forEach(constraint -> {
+      if (constraint instanceof Ddl.PrimaryKey key) {
+        keys.add(key.columns());
+      }
+    });
+    return constraints.stream()
+        .filter(constraint ->
+            !(constraint instanceof Ddl.Unique unique)
+                || keys.add(unique.columns())
+                || unique.name() != null)
+        .toList();
   }
 }

@@ -59,6 +59,11 @@ public final class Names {
     return new String(bytes, 0, end, StandardCharsets.UTF_8);
   }
 
+  /** Returns the words that cannot name a table or column unless quoted. */
+  public static Set<String> reserved() {
+    return RESERVED;
+  }
+
   static boolean isReserved(String word) {
     return RESERVED.contains(word);
   }

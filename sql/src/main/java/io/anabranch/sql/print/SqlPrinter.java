@@ -50,9 +50,6 @@ public final class SqlPrinter {
         Stream.of(
                 table.columns().stream().map(column -> column(table, column)),
                 Stream.of(primaryKey(table)),
-                table.indexes().stream()
-                    .filter(Index::constraint)
-                    .map(index -> index(table, index)),
                 table.checks().stream().map(check -> check(table, check)))
             .flatMap(part -> part);
     List<String> statements = new ArrayList<>();
@@ -67,9 +64,11 @@ public final class SqlPrinter {
             statements.add(
                 "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
                     .formatted(name, identifier(column.name()))));
-    table.indexes().stream()
-        .filter(index -> !index.constraint())
-        .forEach(index -> statements.add(index(table, index)));
+    table
+        .indexes()
+        .forEach(index ->
+            statements.add(
+                (index.constraint() ? "ALTER TABLE " + name + " ADD " : "") + index(table, index)));
     return statements;
   }
 

@@ -1,0 +1,278 @@
+package io.anabranch.system.edits;
+
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.Term;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/**
+ * Draws tables, edits and writes from a seed. Names come from small pools so that they collide, and
+ * some edits are invalid on purpose. A table's first two columns always identify its rows.
+ */
+final class RandomSql {
+  private static final List<String> TYPES =
+      List.of(
+          "smallint",
+          "integer",
+          "integer",
+          "bigint",
+          "numeric(8,2)",
+          "numeric",
+          "text",
+          "text",
+          "varchar(12)",
+          "varchar(3)",
+          "char(4)",
+          "boolean",
+          "date",
+          "timestamp",
+          "double precision",
+          "jsonb");
+  private static final List<String> COLUMN_NAMES =
+      List.of("a", "b", "c", "d", "e", "f", "g", "h", "\"Mixed\"", "\"order\"");
+
+  private final SplittableRandom random;
+  private final String prefix;
+  private int lastRowId;
+
+  /** Every table and index gets a name with the prefix, so that runs can share a database. */
+  RandomSql(long seed, String prefix) {
+    this.random = new SplittableRandom(seed);
+    this.prefix = prefix;
+  }
+
+  int below(int bound) {
+    return random.nextInt(bound);
+  }
+
+  <T> T oneOf(List<T> choices) {
+    return choices.get(below(choices.size()));
+  }
+
+  private String oneOf(String... choices) {
+    return oneOf(List.of(choices));
+  }
+
+  String createTable(String name) {
+    String columns =
+        COLUMN_NAMES.stream()
+            .limit(2 + below(4))
+            .map(this::columnDefinition)
+            .collect(Collectors.joining(", "));
+    return "CREATE TABLE %s%s (k integer, id integer, %s, PRIMARY KEY (k, id))"
+        .formatted(prefix, name, columns);
+  }
+
+  String edit(Schema schema) {
+    Table table = oneOf(schema.tables());
+    String alter = "ALTER TABLE " + table.name() + " ";
+    return switch (below(30)) {
+      case 0 ->
+          below(3) == 0 && schema.tables().size() > 1
+              ? "DROP TABLE " + table.name()
+              : createTable(oneOf("t3", "t4"));
+      case 1 -> alter + "RENAME TO " + prefix + oneOf("t1", "t2", "t3", "i1");
+      case 2, 3, 4 ->
+          alter + "RENAME COLUMN " + name(oneOf(table.columns())) + " TO " + oneOf(COLUMN_NAMES);
+      case 5, 6, 7 -> createIndex(table);
+      case 8 -> "DROP INDEX " + oneOf("", "IF EXISTS ") + someIndex(table);
+      case 9 -> "ALTER INDEX " + someIndex(table) + " RENAME TO " + indexName();
+      case 10 ->
+          alter
+              + "DROP CONSTRAINT %s, ADD PRIMARY KEY (%s)"
+                  .formatted(table.primaryKey().name(), newKey(table));
+      case 11, 12 -> {
+        Column input = oneOf(table.columns());
+        yield alter
+            + "ADD COLUMN %s %s USING %s"
+                .formatted(oneOf(COLUMN_NAMES), input.type(), computed(input, table));
+      }
+      case 13, 14 -> alter + action(table) + ", " + action(table);
+      default -> alter + action(table);
+    };
+  }
+
+  private String action(Table table) {
+    Column column =
+        table.columns().size() > 2
+            ? oneOf(table.columns().subList(2, table.columns().size()))
+            : null;
+    if (column == null) {
+      return "ADD COLUMN " + columnDefinition(oneOf(COLUMN_NAMES));
+    }
+    String alter = "ALTER COLUMN " + name(column) + " ";
+    String type = oneOf(TYPES);
+    return switch (below(19)) {
+      case 0, 1, 2 ->
+          "ADD COLUMN " + oneOf("", "IF NOT EXISTS ") + columnDefinition(oneOf(COLUMN_NAMES));
+      case 3 ->
+          "ADD COLUMN %s %s GENERATED ALWAYS AS (%s) STORED"
+              .formatted(oneOf(COLUMN_NAMES), column.type(), computed(column, table));
+      case 4, 5 -> "DROP COLUMN " + name(column) + oneOf("", " CASCADE");
+      case 6, 7 ->
+          alter
+              + "TYPE "
+              + (column.type().isInteger() ? "bigint" : column.type().isText() ? "text" : type);
+      case 8 -> alter + "TYPE " + type + oneOf("", " USING " + name(column) + "::" + type);
+      case 9, 10 -> alter + "TYPE " + column.type() + " USING " + computed(column, table);
+      case 11 -> "ALTER COLUMN " + name(table.columns().get(below(2))) + " TYPE bigint";
+      case 12 -> alter + oneOf("SET", "DROP") + " NOT NULL";
+      case 13, 14 -> alter + oneOf("DROP DEFAULT", "SET DEFAULT " + value(column.type()));
+      case 15 ->
+          "ADD "
+              + oneOf("", "CONSTRAINT " + oneOf("c1", "c2") + " ")
+              + "CHECK ("
+              + condition(column)
+              + ")";
+      case 16 ->
+          "ADD UNIQUE (%s, %s)"
+              .formatted(oneOf(name(table.columns().getFirst()), rowKey(table)), name(column));
+      case 17 -> alter + "DROP EXPRESSION IF EXISTS";
+      default ->
+          "DROP CONSTRAINT "
+              + (table.checks().isEmpty()
+                  ? "IF EXISTS c1"
+                  : SqlPrinter.identifier(oneOf(table.checks()).name()));
+    };
+  }
+
+  private String newKey(Table table) {
+    String extra = below(2) == 0 ? "" : ", " + name(table.columns().getLast());
+    return name(table.columns().get(1)) + ", " + name(table.columns().getFirst()) + extra;
+  }
+
+  private String createIndex(Table table) {
+    Column column = oneOf(table.columns());
+    String part =
+        oneOf(name(column), name(column), "(" + computed(column, table) + ")")
+            + oneOf("", "", " DESC", " NULLS FIRST");
+    boolean unique = below(4) == 0;
+    return "CREATE %sINDEX %s ON %s (%s)%s"
+        .formatted(
+            unique ? "UNIQUE " : "",
+            oneOf("", indexName()),
+            table.name(),
+            unique ? name(table.columns().getFirst()) + ", " + part : part,
+            oneOf("", "", " WHERE " + condition(oneOf(table.columns()))));
+  }
+
+  private String indexName() {
+    return prefix + oneOf("i1", "i2", "i3");
+  }
+
+  private String someIndex(Table table) {
+    return table.indexes().isEmpty()
+        ? indexName()
+        : SqlPrinter.identifier(oneOf(table.indexes()).name());
+  }
+
+  private String columnDefinition(String name) {
+    String type = oneOf(TYPES);
+    String value = value(Binder.type(((Term.Cast) Parser.parseTerm("0::" + type)).type()));
+    return name + " " + type + oneOf("", "", " DEFAULT " + value, " NOT NULL DEFAULT " + value);
+  }
+
+  /** Returns an expression that can be stored in a column of the input's type. */
+  private String computed(Column input, Table table) {
+    String name = name(input);
+    String other =
+        name(
+            oneOf(
+                table.columns().stream()
+                    .filter(column -> column.type().equals(input.type()))
+                    .toList()));
+    String either = "coalesce(%s, %s)".formatted(name, oneOf(other, value(input.type())));
+    if (Casts.Category.of(input.type().kind()) == Casts.Category.NUMBER) {
+      return oneOf(either, name + " * 3", name + " / 2", "abs(" + name + ") + " + other);
+    }
+    if (input.type().isText()) {
+      return oneOf(either, "upper(" + name + ")", "left(" + name + " || " + other + ", 3)");
+    }
+    return oneOf(either, "CASE WHEN " + condition(input) + " THEN " + other + " END");
+  }
+
+  String condition(Column column) {
+    String name = name(column);
+    return oneOf(
+        name + " IS NOT NULL",
+        name + " <> " + value(column.type()),
+        name + " >= " + value(column.type()),
+        "%s NOT IN (%s, %s)".formatted(name, value(column.type()), value(column.type())));
+  }
+
+  private String value(Type type) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER, BIGINT -> Integer.toString(random.nextInt(-20, 400));
+      case NUMERIC, DOUBLE, REAL -> random.nextInt(-20, 400) + oneOf(".25", ".50", ".75");
+      case BOOLEAN -> oneOf("true", "false");
+      case DATE -> "'2031-0" + (1 + below(9)) + "-1" + below(10) + "'";
+      case TIMESTAMP -> "'2031-0" + (1 + below(9)) + "-10 1" + below(10) + ":30:00'";
+      case JSONB -> oneOf("'" + below(50) + "'", "'{\"n\": " + below(50) + "}'");
+      default -> "'" + oneOf("", "", "", "x", "é", "''") + below(100) + "'";
+    };
+  }
+
+  private String valueOrNull(Column column) {
+    return !column.notNull() && below(12) == 0 ? "NULL" : value(column.type());
+  }
+
+  /** One statement, and the id of the one row that it can touch. */
+  record RowWrite(int id, String sql) {}
+
+  RowWrite insert(Table table) {
+    int id = ++lastRowId;
+    List<Column> columns = writable(table);
+    return new RowWrite(
+        id,
+        "INSERT INTO %s (%s%s) VALUES (%d, %d%s)"
+            .formatted(
+                table.name(),
+                rowKey(table),
+                columns.stream().map(column -> ", " + name(column)).collect(Collectors.joining()),
+                id % 7,
+                id,
+                columns.stream()
+                    .map(column -> ", " + valueOrNull(column))
+                    .collect(Collectors.joining())));
+  }
+
+  RowWrite write(Table table) {
+    int id = 1 + below(lastRowId + 1);
+    int kind = below(6);
+    if (kind == 0) {
+      return new RowWrite(id, "DELETE FROM " + table.name() + whereRow(table, id));
+    }
+    if (kind < 3 || writable(table).isEmpty()) {
+      return insert(table);
+    }
+    Column column = oneOf(writable(table));
+    return new RowWrite(
+        id,
+        "UPDATE %s SET %s = %s%s"
+            .formatted(table.name(), name(column), valueOrNull(column), whereRow(table, id)));
+  }
+
+  static String whereRow(Table table, int id) {
+    return " WHERE " + name(table.columns().get(1)) + " = " + id;
+  }
+
+  static String rowKey(Table table) {
+    return name(table.columns().getFirst()) + ", " + name(table.columns().get(1));
+  }
+
+  static List<Column> writable(Table table) {
+    return table.columns().stream().skip(2).filter(column -> column.generated() == null).toList();
+  }
+
+  static String name(Column column) {
+    return SqlPrinter.identifier(column.name());
+  }
+}

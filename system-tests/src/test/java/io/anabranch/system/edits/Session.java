@@ -1,0 +1,73 @@
+package io.anabranch.system.edits;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** A connection to Anabranch or to PostgreSQL, whose answers can be compared. */
+final class Session implements AutoCloseable {
+  static final String SUCCESS = "00000";
+
+  private final Connection connection;
+
+  Session(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** Returns the statement's SQLSTATE. */
+  String attempt(String sql) {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+      return SUCCESS;
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  void execute(String... statements) {
+    for (String sql : statements) {
+      try (var statement = connection.createStatement()) {
+        statement.execute(sql);
+      } catch (SQLException e) {
+        throw new AssertionError(sql + " gave " + e.getSQLState(), e);
+      }
+    }
+  }
+
+  /** Returns the rows in the order sent, each as its values with | between them. */
+  List<String> query(String sql) {
+    try (var statement = connection.createStatement();
+        var result = statement.executeQuery(sql)) {
+      List<String> rows = new ArrayList<>();
+      while (result.next()) {
+        List<String> values = new ArrayList<>();
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          values.add(String.valueOf(result.getString(column)));
+        }
+        rows.add(String.join("|", values));
+      }
+      return rows;
+    } catch (SQLException e) {
+      throw new AssertionError(sql + " gave " + e.getSQLState(), e);
+    }
+  }
+
+  List<String> rows(String table) {
+    return query("SELECT * FROM " + table).stream().sorted().toList();
+  }
+
+  /** Returns the text of the warning that a query raises, or nothing. */
+  Optional<String> warning(String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+      return Optional.ofNullable(statement.getWarnings()).map(Throwable::getMessage);
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

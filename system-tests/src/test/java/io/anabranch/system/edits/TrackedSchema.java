@@ -1,0 +1,79 @@
+package io.anabranch.system.edits;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A schema that follows the statements that a test runs, and their net change since it began. */
+final class TrackedSchema {
+  private final EditContext context;
+  private Schema schema;
+  private SchemaChange change = SchemaChange.NONE;
+
+  TrackedSchema() {
+    this(Schema.EMPTY, new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1));
+  }
+
+  private TrackedSchema(Schema schema, EditContext context) {
+    this.schema = schema;
+    this.context = context;
+  }
+
+  TrackedSchema fork() {
+    return new TrackedSchema(schema, context);
+  }
+
+  Schema schema() {
+    return schema;
+  }
+
+  SchemaChange change() {
+    return change;
+  }
+
+  SchemaChange plan(String sql) {
+    return SchemaEditor.apply(schema, sql, context).change();
+  }
+
+  void apply(String sql) {
+    apply(plan(sql));
+  }
+
+  void apply(SchemaChange next) {
+    schema = next.applyTo(schema);
+    change = change.then(next);
+  }
+
+  /**
+   * Returns whether a statement is one that Anabranch, unlike PostgreSQL, refuses or accepts by
+   * design.
+   */
+  boolean departsFromPostgres(String sql) {
+    try {
+      return plan(sql).tables().stream()
+          .anyMatch(table ->
+              table instanceof TableChange.Altered altered && retypesAnInput(altered, sql));
+    } catch (
+        SqlException
+            refused) { // PostgreSQL also keeps a default that no longer fits its column, and lets
+      // ALTER INDEX rename a table.
+      return refused.getMessage().endsWith("is not supported")
+          || refused.state() == SqlState.STRING_DATA_RIGHT_TRUNCATION
+          || refused.getMessage().endsWith("is not an index");
+    }
+  }
+
+  private static boolean retypesAnInput(TableChange.Altered change, String sql) {
+    return change.before().columns().stream()
+        .filter(column -> column.generated() != null)
+        .flatMap(column -> Exprs.columns(column.generated()).stream())
+        .anyMatch(input -> sql.contains(RandomSql.name(change.before().column(input)) + " TYPE "));
+  }
+}
