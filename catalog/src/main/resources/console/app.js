@@ -8,7 +8,10 @@ import { card, code, note, quiet } from "./widgets.js";
 
 const REFRESH_MS = 1000;
 const SECTIONS = {
-  branches: { title: "Branches", page: (context, name) => (name ? branchPage(context, name) : branchesPage()) },
+  branches: {
+    title: "Branches",
+    page: (context, name) => (name ? branchPage(context, name) : branchesPage()),
+  },
   merges: { title: "Merges", page: mergesPage },
   cluster: { title: "Cluster", page: clusterPage },
   audit: { title: "Audit", page: auditPage, role: "administrator" },
@@ -23,7 +26,10 @@ let timer;
 const may = (role) => !role || [role, "administrator"].some((held) => user?.roles.includes(held));
 
 async function act(command) {
-  commandError = await command().then(() => null, (problem) => problem.message);
+  commandError = await command().then(
+    () => null,
+    (problem) => problem.message,
+  );
   await refresh();
 }
 
@@ -34,25 +40,51 @@ function signOut() {
 }
 
 function showSignIn() {
-  const input = h("input", { type: "password", "aria-label": "Token", placeholder: "Token", required: "", pattern: "\\s*[!-~]+\\s*" });
+  const input = h("input", {
+    type: "password",
+    "aria-label": "Token",
+    placeholder: "Token",
+    required: "",
+    pattern: "\\s*[!-~]+\\s*",
+  });
   const onsubmit = (event) => {
     event.preventDefault();
     session.open(input.value.trim());
     commandError = null;
     refresh();
   };
-  const form = h("form", { class: "stack", onsubmit }, input, h("button", { class: "primary" }, "Sign in"));
-  const hint = quiet(["Paste your token, or open the address that ", code("anabranch console"), " prints."]);
+  const form = h(
+    "form",
+    { class: "stack", onsubmit },
+    input,
+    h("button", { class: "primary" }, "Sign in"),
+  );
+  const hint = quiet([
+    "Paste your token, or open the address that ",
+    code("anabranch console"),
+    " prints.",
+  ]);
   show("nav", []);
   show("account", []);
   show("alert", commandError && note("bad", commandError));
-  document.getElementById("page").replaceChildren(h("div", { class: "sign-in" }, card("Sign in", hint, form)));
+  document
+    .getElementById("page")
+    .replaceChildren(h("div", { class: "sign-in" }, card("Sign in", hint, form)));
 }
 
 function showFrame(current) {
-  const link = ([id, { title }]) => h("a", { href: `#/${id}`, "aria-current": id === current ? "page" : undefined }, title);
-  show("nav", Object.entries(SECTIONS).filter(([, { role }]) => may(role)).map(link));
-  show("account", [h("span", { class: "quiet" }, user?.name), h("button", { onclick: signOut }, "Sign out")]);
+  const link = ([id, { title }]) =>
+    h("a", { href: `#/${id}`, "aria-current": id === current ? "page" : undefined }, title);
+  show(
+    "nav",
+    Object.entries(SECTIONS)
+      .filter(([, { role }]) => may(role))
+      .map(link),
+  );
+  show("account", [
+    h("span", { class: "quiet" }, user?.name),
+    h("button", { onclick: signOut }, "Sign out"),
+  ]);
 }
 
 /** Never rejects: a page that cannot be loaded leaves the last one standing, under a warning. */
@@ -87,7 +119,10 @@ async function refresh() {
     return signOut();
   }
   showFrame(section);
-  show("alert", [commandError, problem?.message].filter(Boolean).map((text) => note("bad", text)));
+  show(
+    "alert",
+    [commandError, problem?.message].filter(Boolean).map((text) => note("bad", text)),
+  );
   if (!problem || ["not_found", "forbidden"].includes(problem.kind)) show("page", content);
   timer = setTimeout(refresh, REFRESH_MS);
 }

@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 import { card, code, note, quiet } from "./widgets.js";
 
 const SIDES = { base: "Base", production: "Production now", branch: "Branch" };
-const lines = (sql) => sql.split("\n").filter((line) => line.trim());
+const lines = (sql) => sql.split("\n").filter((line) => line.trim() && line !== "(absent)");
 const bare = (line) => line.trim().replace(/,$/, "");
 
 /** Marks what a side added, and on the base, what either side removed. */
@@ -17,13 +17,24 @@ function sideBySide(object) {
   const columns = Object.entries(SIDES).map(([side, title]) => {
     const body = lines(object[side]).map((line) => h("span", { class: mark(side, line) }, line));
     const absent = h("span", { class: "quiet" }, "(absent)");
-    return h("div", {}, h("h3", {}, title), h("pre", { class: "side" }, body.length ? body : absent));
+    return h(
+      "div",
+      {},
+      h("h3", {}, title),
+      h("pre", { class: "side" }, body.length ? body : absent),
+    );
   });
   return h("div", { class: "columns" }, columns);
 }
 
 function conflictView(conflict) {
-  const title = h("div", { class: "row" }, h("span", { class: "badge bad" }, "conflict"), h("strong", {}, conflict.object), conflict.reason);
+  const title = h(
+    "div",
+    { class: "row" },
+    h("span", { class: "badge bad" }, "conflict"),
+    h("strong", {}, conflict.object),
+    conflict.reason,
+  );
   return h("div", { class: "conflict stack" }, title, sideBySide(conflict), quiet(conflict.advice));
 }
 
@@ -34,7 +45,12 @@ export function diffCard(diff) {
     unchanged && quiet("A merge would change nothing in production."),
     diff.conflicts.map(conflictView),
     diff.warnings.map((warning) => note("warn", warning)),
-    diff.changes.length > 0 && h("div", { id: "changes" }, diff.changes.map((change) => h("div", {}, code(change.sql)))),
+    diff.changes.length > 0 &&
+      h(
+        "div",
+        { id: "changes" },
+        diff.changes.map((change) => h("div", {}, code(change.sql))),
+      ),
     diff.tables.map((sides) => [h("strong", {}, sides.table), sideBySide(sides)]),
   );
 }

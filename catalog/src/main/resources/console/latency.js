@@ -39,7 +39,12 @@ function plot(busy) {
   ]);
   return svg(
     "svg",
-    { class: "plot", viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Write latency" },
+    {
+      class: "plot",
+      viewBox: `0 0 ${WIDTH} ${HEIGHT}`,
+      role: "img",
+      "aria-label": "Write latency",
+    },
     grid,
     svg("text", { x: LEFT, y: HEIGHT - 4 }, "2 minutes ago"),
     svg("text", { x: WIDTH, y: HEIGHT - 4, "text-anchor": "end" }, "now"),

@@ -3,18 +3,39 @@
 import { post } from "./api.js";
 import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
-import { badge, bytes, count, counted, figures, millis, misfitTable, note, quiet, scrolling, table } from "./widgets.js";
+import {
+  badge,
+  bytes,
+  count,
+  counted,
+  figures,
+  millis,
+  misfitTable,
+  note,
+  quiet,
+  scrolling,
+  table,
+} from "./widgets.js";
 
 const ENDED = ["merged", "cancelled", "refused"];
 
 function buttons(name, merge, diff, { may, act }) {
   const button = (label, verb, body, kind) =>
-    h("button", { class: kind, onclick: () => act(() => post(["branches", name, "merge", verb], body)) }, label);
+    h(
+      "button",
+      { class: kind, onclick: () => act(() => post(["branches", name, "merge", verb], body)) },
+      label,
+    );
   if (!merge || ENDED.includes(merge.state)) {
-    return may("developer") && diff.changes.length > 0 && button("Request merge", "request", {}, "primary");
+    return (
+      may("developer") &&
+      diff.changes.length > 0 &&
+      button("Request merge", "request", {}, "primary")
+    );
   }
   const next = {
-    requested: may("approver") && button("Approve", "approve", { revision: diff.revision }, "primary"),
+    requested:
+      may("approver") && button("Approve", "approve", { revision: diff.revision }, "primary"),
     approved: [
       button("Apply", "apply", {}, "primary"),
       button("Apply, postpone swap", "apply", { postpone_swap: true }),
@@ -54,13 +75,21 @@ function shardProgress(merge) {
 
 export function mergeCard(name, merge, diff, context) {
   const actions = h("div", { class: "row push" }, buttons(name, merge, diff, context));
-  const title = h("div", { class: "row" }, h("h2", {}, "Merge"), merge && badge(merge.state), actions);
+  const title = h(
+    "div",
+    { class: "row" },
+    h("h2", {}, "Merge"),
+    merge && badge(merge.state),
+    actions,
+  );
   const body = merge
     ? [
         merge.waiting_for.length > 0 && note("busy", `Waiting for ${merge.waiting_for.join(", ")}`),
         merge.problem && note("bad", merge.problem.message),
         merge.problem?.misfits.length > 0 && misfitTable(merge.problem.misfits),
-        merge.warnings.filter((warning) => !diff.warnings.includes(warning)).map((warning) => note("warn", warning)),
+        merge.warnings
+          .filter((warning) => !diff.warnings.includes(warning))
+          .map((warning) => note("warn", warning)),
         summary(merge),
         h("div", { class: "columns" }, shardProgress(merge), latencyPanel()),
       ]

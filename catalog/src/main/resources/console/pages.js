@@ -5,7 +5,22 @@ import { diffCard } from "./diff.js";
 import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
 import { mergeCard } from "./merge.js";
-import { badge, branchLink, card, code, count, counted, figures, millis, misfitTable, note, quiet, scrolling, table, time } from "./widgets.js";
+import {
+  badge,
+  branchLink,
+  card,
+  code,
+  count,
+  counted,
+  figures,
+  millis,
+  misfitTable,
+  note,
+  quiet,
+  scrolling,
+  table,
+  time,
+} from "./widgets.js";
 
 const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
 
@@ -36,7 +51,11 @@ function feedCard(status) {
     counted("Misfits", "misfit_rows"),
     counted("Own rows", "own_rows"),
   ];
-  const totals = { Lag: worstLag(status), Misfits: count(status.misfit_rows), "Own rows": count(status.own_rows) };
+  const totals = {
+    Lag: worstLag(status),
+    Misfits: count(status.misfit_rows),
+    "Own rows": count(status.own_rows),
+  };
   return card("Feed", figures(totals), scrolling(table(columns, status.shards)));
 }
 
@@ -47,7 +66,10 @@ export async function branchPage(context, name) {
     unless(["not_found"], get("branches", name, "merge")),
   ]);
   const misfits = status?.misfit_rows > 0 && (await get("branches", name, "misfits"));
-  const about = status && [badge(status.state), h("span", { class: "quiet" }, `owned by ${status.owner}`)];
+  const about = status && [
+    badge(status.state),
+    h("span", { class: "quiet" }, `owned by ${status.owner}`),
+  ];
   return [
     h("div", { class: "row" }, h("h1", {}, name), about),
     diff && [mergeCard(name, merge, diff, context), diffCard(diff)],
@@ -67,12 +89,16 @@ export async function mergesPage() {
     ["Applied by", (merge) => merge.applied_by],
     ["Ended", (merge) => time(merge.ended_at)],
   ];
-  return card("Merges", merges.length > 0 ? table(columns, merges) : quiet("There have been none."));
+  return card(
+    "Merges",
+    merges.length > 0 ? table(columns, merges) : quiet("There have been none."),
+  );
 }
 
 export async function clusterPage() {
   const { nodes } = await get("status");
-  const replica = ({ shard, leader }) => h("span", { class: leader ? "badge busy" : "badge" }, leader ? `${shard} leads` : shard);
+  const replica = ({ shard, leader }) =>
+    h("span", { class: leader ? "badge busy" : "badge" }, leader ? `${shard} leads` : shard);
   const columns = [
     ["Node", (node) => node.id],
     ["Role", (node) => node.role],
@@ -81,10 +107,18 @@ export async function clusterPage() {
   ];
   const titles = { production: "Production", branch: "Branch cluster", control: "Catalog" };
   const clusters = Object.entries(titles).map(([cluster, title]) =>
-    card(title, table(columns, nodes.filter((node) => node.cluster === cluster))),
+    card(
+      title,
+      table(
+        columns,
+        nodes.filter((node) => node.cluster === cluster),
+      ),
+    ),
   );
-  const health = figures({ "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}` });
-  return [card("Cluster", h("div", { class: "columns" }, health, latencyPanel())), clusters];
+  const health = figures({
+    "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
+  });
+  return [card("Cluster", health, latencyPanel()), clusters];
 }
 
 export async function auditPage() {

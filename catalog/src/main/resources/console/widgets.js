@@ -55,7 +55,8 @@ export function branchLink(name) {
 
 export const count = (value) => value.toLocaleString("en-US");
 export const time = (iso) => (iso ? new Date(iso).toLocaleString() : "");
-export const millis = (ms) => (ms >= 1000 ? `${count(Math.round(ms / 100) / 10)} s` : `${+ms.toFixed(1)} ms`);
+export const millis = (ms) =>
+  ms >= 1000 ? `${count(Math.round(ms / 100) / 10)} s` : `${+ms.toFixed(1)} ms`;
 
 export function bytes(size) {
   const units = ["B", "kB", "MB", "GB", "TB"];

@@ -27,6 +27,7 @@ import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftOpener;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -81,6 +82,12 @@ public final class Catalog implements AutoCloseable {
 
   /** Opens the replica and starts to serve. Waits by the scheduler. */
   public static Catalog start(CatalogSettings settings, Transport transport, Scheduler scheduler) {
+    return start(settings, transport, scheduler, Raft::open);
+  }
+
+  /** Starts with a log that is opened some other way, as a simulation's is. */
+  public static Catalog start(
+      CatalogSettings settings, Transport transport, Scheduler scheduler, RaftOpener opener) {
     var catalog = new Catalog(settings, transport, scheduler);
     var config =
         new RaftConfig(
@@ -91,7 +98,7 @@ public final class Catalog implements AutoCloseable {
             null);
     scheduler.await(
         catalog.raft.completeAsync(
-            () -> Raft.open(config, transport, scheduler, catalog.loop, catalog.replica),
+            () -> opener.open(config, transport, scheduler, catalog.loop, catalog.replica),
             catalog.loop));
     catalog.serve(
         ApiCall.class, Set.of(NodeKind.CATALOG), (office, _, call) -> office.api().answer(call));

@@ -9,6 +9,7 @@ import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,25 @@ class CatalogFailoverTest {
           return cluster.ok("branch", "drop", "brief");
         });
     assertThat(cluster.ok("branch", "list").findValuesAsText("name")).containsExactly("work");
+  }
+
+  @Test
+  void aLeaderThatFreezesWithEveryShardArmedIsReplacedAndDoesNoHarm() throws Exception {
+    cluster.execute("work", "ALTER TABLE t ADD thawed bigint GENERATED ALWAYS AS (id + 2) STORED");
+    long version = version(PRODUCTION);
+    NodeStatus leader = cluster.leader("control", 0);
+    try (Failpoint frozen = cluster.freezeAt("catalog.switch.armed")) {
+      var merge = CompletableFuture.supplyAsync(() -> cluster.merge("work"));
+      assertThat(frozen.awaitReached()).isEqualTo(leader.pid());
+      cluster.pause(leader);
+      assertThat(merge.join().get("swap_attempts").asInt()).isGreaterThan(1);
+    } finally {
+      cluster.resume(leader);
+    }
+    cluster.up();
+    assertThat(version(PRODUCTION)).isEqualTo(version + 1);
+    assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE thawed IS NULL"))
+        .containsExactly("0");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -21,8 +20,15 @@ class ConsoleTest {
   private Browser browser;
 
   @BeforeAll
-  static void start() throws IOException {
+  static void start() throws Exception {
     cluster = TestCluster.start(4, 1);
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE charges (id bigint PRIMARY KEY, invoice_id bigint, amount_cents int, status varchar(16))",
+        "CREATE INDEX by_invoice ON charges (invoice_id)",
+        IntStream.range(0, 20_000)
+            .mapToObj("(%1$d, %1$d / 9, %1$d, 'open')"::formatted)
+            .collect(Collectors.joining(",", "INSERT INTO charges VALUES ", "")));
   }
 
   @AfterAll
@@ -45,13 +51,6 @@ class ConsoleTest {
 
   @Test
   void aReviewerApprovesAppliesAndSwapsUnderWrites() throws Exception {
-    cluster.execute(
-        PRODUCTION,
-        "CREATE TABLE charges (id bigint PRIMARY KEY, invoice_id bigint, amount_cents int, status varchar(16))",
-        "CREATE INDEX by_invoice ON charges (invoice_id)",
-        IntStream.range(0, 20_000)
-            .mapToObj("(%1$d, %1$d / 9, %1$d, 'open')"::formatted)
-            .collect(Collectors.joining(",", "INSERT INTO charges VALUES ", "")));
     cluster.ok("branch", "create", "add-tax");
     cluster.execute(
         "add-tax",
