@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
  */
 @Command(
     name = "bench",
+    addMethodSubcommands = false,
     description =
         "Load generated rows, run branch, alter and merge under live writes, and check every row.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
@@ -64,7 +65,9 @@ public final class BenchCommand implements Callable<Integer> {
     return onCluster(cluster -> new Run(cluster, settings).all());
   }
 
-  @Command(description = "Create the tables, once, before the machines load them.")
+  @Command(
+      name = "prepare",
+      description = "Create the tables, once, before the machines load them.")
   int prepare() throws IOException {
     return onCluster(cluster -> {
       new Run(cluster, settings).prepare();
@@ -72,12 +75,14 @@ public final class BenchCommand implements Callable<Integer> {
     });
   }
 
-  @Command(description = "Load this machine's slice.")
+  @Command(name = "load", description = "Load this machine's slice.")
   int load() throws IOException {
     return onCluster(cluster -> new Run(cluster, settings).load());
   }
 
-  @Command(description = "Write and read this machine's slice, then check every row of it.")
+  @Command(
+      name = "traffic",
+      description = "Write and read this machine's slice, then check every row of it.")
   int traffic(
       @Option(
               names = "--seconds",
@@ -99,7 +104,9 @@ public final class BenchCommand implements Callable<Integer> {
             }));
   }
 
-  @Command(description = "Run the standard cycle while other machines run the traffic.")
+  @Command(
+      name = "cycle",
+      description = "Run the standard cycle while other machines run the traffic.")
   int cycle() throws IOException {
     return onCluster(cluster ->
         new Message(
@@ -110,6 +117,7 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   @Command(
+      name = "report",
       description = "Add up the results of the cycle and of every slice, gathered in one folder.")
   int report() throws IOException {
     return Run.report(settings).print(context.json());
