@@ -19,23 +19,5 @@
       <artifactId>HdrHistogram</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>com.alipay.sofa</groupId>
-      <artifactId>jraft-core</artifactId>
-      <version>1.4.1</version>
-      <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>netty-all</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-      <version>4.2.21.Final</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>
