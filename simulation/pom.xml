@@ -14,6 +14,24 @@
       <artifactId>anabranch-raft</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-branching</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-catalog</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-gateway</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -147,6 +147,22 @@ public final class SimulatedProcess implements Scheduler {
     return CompletableFuture.supplyAsync(task, body -> resumeSoon(new Fiber(body)));
   }
 
+  /** Spawns a task that nobody waits for, and whose failure fails the run. */
+  public void launch(String taskName, Runnable task) {
+    spawn(
+            taskName,
+            () -> {
+              task.run();
+              return true;
+            })
+        .exceptionally(failure -> {
+          if (alive) {
+            world.fail(Futures.cause(failure));
+          }
+          return false;
+        });
+  }
+
   private void resumeSoon(Fiber next) {
     runAt(
         soon(),

@@ -1,6 +1,5 @@
 package io.anabranch.simulation;
 
-import io.anabranch.base.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -88,7 +87,7 @@ public final class World {
   }
 
   /** Runs a script as a task of a process that never fails, until it returns or a check fails. */
-  public void run(Duration limit, Consumer<Scheduler> script) {
+  public void run(Duration limit, Consumer<SimulatedProcess> script) {
     var director = new SimulatedProcess(this, "director");
     var done =
         director.spawn(

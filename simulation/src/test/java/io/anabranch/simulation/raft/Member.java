@@ -82,18 +82,12 @@ final class Member {
     stoppedCleanly = true;
     SimulatedProcess stopping = process;
     RaftGroup<Long> group = machine.group();
-    stopping
-        .spawn(
-            "stop",
-            () -> {
-              group.close();
-              world.count("clean stop");
-              stopping.crash();
-              return true;
-            })
-        .exceptionally(failure -> {
-          world.fail(failure);
-          return false;
+    stopping.launch(
+        "stop",
+        () -> {
+          group.close();
+          world.count("clean stop");
+          stopping.crash();
         });
   }
 

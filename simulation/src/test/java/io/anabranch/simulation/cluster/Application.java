@@ -1,0 +1,228 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.frontend.SqlConnection;
+import io.anabranch.simulation.World;
+import io.anabranch.simulation.cluster.Ledger.Outcome;
+import io.anabranch.simulation.cluster.Ledger.Transfer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Production's clients, who keep writing whatever the developers do. */
+final class Application {
+  /** The promise is 300 ms of waiting. The write's own round trips come on top. */
+  private static final Duration LONGEST_WRITE = Duration.ofMillis(330);
+
+  private final World world;
+  private final Client client;
+  private final Ledger ledger;
+  private final Scheduler director;
+  private final boolean productionIsSpared;
+  private final Duration longestPause;
+  private final List<CompletableFuture<?>> users = new ArrayList<>();
+  private int connections;
+  private boolean merged;
+  private boolean stopping;
+
+  Application(
+      World world, Client client, Ledger ledger, Scheduler director, boolean productionIsSpared) {
+    this.world = world;
+    this.client = client;
+    this.ledger = ledger;
+    this.director = director;
+    this.productionIsSpared = productionIsSpared;
+    longestPause = world.pick(List.of(Duration.ofMillis(100), Duration.ofMillis(500)));
+  }
+
+  void start() {
+    user(this::transfer);
+    user(this::transfer);
+    user(connection -> note(connection, Ledger.PRODUCTION));
+    user(this::watchSchema);
+    if (world.chance(0.5)) {
+      user(this::writeMisfit);
+    }
+  }
+
+  void stop() {
+    stopping = true;
+    users.forEach(director::await);
+  }
+
+  /** From now on every statement must see the new schema. */
+  void merged() {
+    merged = true;
+  }
+
+  /** One connection, which ends at its first error. */
+  final class Connection {
+    final int number = ++connections;
+    final SqlConnection sql;
+    boolean sawNewSchema;
+
+    Connection(SqlConnection sql) {
+      this.sql = sql;
+    }
+
+    void idle(Duration most) {
+      sql.scheduler().sleep(world.between(Duration.ofMillis(2), most));
+    }
+  }
+
+  private void user(Consumer<Connection> step) {
+    users.add(
+        director
+            .spawn(
+                "user",
+                () ->
+                    client.insist(
+                        Ledger.PRODUCTION,
+                        sql -> {
+                          var connection = new Connection(sql);
+                          while (!stopping) {
+                            step.accept(connection);
+                            connection.idle(longestPause);
+                          }
+                          return true;
+                        }))
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                world.fail(Futures.cause(failure));
+              }
+            }));
+  }
+
+  private void transfer(Connection connection) {
+    int amount = 1 + world.random().nextInt(100);
+    int from = anyAccount();
+    int to = (from + 1 + world.random().nextInt(Ledger.ACCOUNTS - 1)) % Ledger.ACCOUNTS;
+    Transfer transfer =
+        ledger.begin(
+            connection.number, Ledger.PRODUCTION, new TreeMap<>(Map.of(from, -amount, to, amount)));
+    transfer.outcome = Outcome.FAILED;
+    try {
+      connection.sql.run("BEGIN");
+      transfer.amounts.forEach((account, change) -> {
+        connection.sql.run(
+            "UPDATE accounts SET balance = balance + %d WHERE id = %d".formatted(change, account));
+        connection.sql.run(insert(transfer, account));
+        if (world.chance(0.05)) {
+          connection.idle(Duration.ofSeconds(1));
+        }
+      });
+    } catch (SqlConnection.Failure e) {
+      connection.sql.run("ROLLBACK");
+      throw e;
+    }
+    commit(connection, transfer, "COMMIT");
+    world.count(transfer.positions.size() > 1 ? "cross-shard commit" : "transaction");
+    if (world.chance(0.5)) {
+      note(connection, Ledger.PRODUCTION);
+    }
+  }
+
+  void noteOnBranch(String branch) {
+    client.attempt(branch, sql -> note(new Connection(sql), branch));
+  }
+
+  /** A single statement that waits for no lock, so only a branch or a merge could hold it up. */
+  private Transfer note(Connection connection, String database) {
+    int account = anyAccount();
+    Transfer transfer = ledger.begin(connection.number, database, Map.of(account, 0));
+    boolean timed = productionIsSpared && database.equals(Ledger.PRODUCTION);
+    long start = world.nanos();
+    try {
+      commit(connection, transfer, insert(transfer, account));
+    } catch (SqlConnection.Failure e) {
+      world.check(!timed, "a branch or a merge fails no valid write", transfer, e);
+      throw e;
+    }
+    world.check(
+        !timed || transfer.acknowledgedAt - start <= LONGEST_WRITE.toNanos(),
+        "a branch or a merge blocks no write for over 300 ms",
+        transfer,
+        Duration.ofNanos(transfer.acknowledgedAt - start));
+    return transfer;
+  }
+
+  private static String insert(Transfer transfer, int account) {
+    return "INSERT INTO entries (account, transfer, amount) VALUES (%d, %d, %d)"
+        .formatted(account, transfer.id, transfer.amounts.get(account));
+  }
+
+  private void commit(Connection connection, Transfer transfer, String statement) {
+    transfer.outcome = Outcome.UNKNOWN;
+    try {
+      connection.sql.run(statement);
+    } catch (SqlConnection.Failure e) {
+      transfer.outcome =
+          e.state.equals(SqlState.STATEMENT_COMPLETION_UNKNOWN.code())
+              ? Outcome.UNKNOWN
+              : Outcome.FAILED;
+      throw e;
+    }
+    transfer.outcome = Outcome.COMMITTED;
+    transfer.acknowledgedAt = world.nanos();
+    transfer.positions.putAll(Ledger.positions(connection.sql, "anabranch_last_commit"));
+  }
+
+  /** The merge adds a column to each table, so the width of a row tells which schema gave it. */
+  private void watchSchema(Connection connection) {
+    boolean mustBeNew = merged || connection.sawNewSchema;
+    boolean entries = world.chance(0.5);
+    String query =
+        entries
+            ? "SELECT * FROM entries WHERE account = %d LIMIT 3"
+            : "SELECT * FROM accounts WHERE id = %d";
+    for (List<String> row : connection.sql.run(query.formatted(anyAccount()))) {
+      boolean isNew = row.size() > 3;
+      world.check(
+          isNew || !mustBeNew, "no table or shard shows the old schema after the new", query, row);
+      world.check(
+          !isNew || !entries || Long.parseLong(row.get(3)) == 2 * Long.parseLong(row.get(2)),
+          "a swapped row is translated",
+          row);
+      connection.sawNewSchema |= isNew;
+    }
+  }
+
+  /** Races the switch with a row that only the old schema allows. One of the two must lose. */
+  private void writeMisfit(Connection connection) {
+    try {
+      connection.sql.run("UPDATE labels SET size = 1 WHERE size > 1");
+      connection.idle(Duration.ofSeconds(2));
+      long start = world.nanos();
+      int id = anyAccount();
+      connection.sql.run("UPDATE labels SET size = 100000 WHERE id = " + id);
+      world.check(
+          !productionIsSpared || world.nanos() - start <= LONGEST_WRITE.toNanos(),
+          "a switch blocks no misfit for over 300 ms");
+      world.count("misfit");
+      connection.idle(Duration.ofMillis(300));
+      var rows = connection.sql.run("SELECT * FROM labels WHERE id = " + id);
+      world.check(
+          rows.equals(List.of(List.of(Integer.toString(id), "100000"))),
+          "no swap happens while a row does not fit",
+          rows);
+      connection.sql.run("UPDATE labels SET size = 1 WHERE size > 1");
+    } catch (SqlConnection.Failure e) {
+      if (!e.state.equals(SqlState.NUMERIC_VALUE_OUT_OF_RANGE.code())) {
+        throw e;
+      }
+      world.check(
+          connection.sql.run("SELECT * FROM labels").getFirst().size() == 3,
+          "only the new schema refuses a misfit");
+    }
+  }
+
+  private int anyAccount() {
+    return world.random().nextInt(Ledger.ACCOUNTS);
+  }
+}

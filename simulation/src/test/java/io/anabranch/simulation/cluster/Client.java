@@ -1,0 +1,142 @@
+package io.anabranch.simulation.cluster;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Json;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Problem;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.catalog.service.ApiCall;
+import io.anabranch.gateway.frontend.SqlConnection;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** What a user outside the cluster does: run SQL on some gateway, and call some catalog replica. */
+final class Client {
+  /** What a fault may cause. Any other error fails the run. */
+  static final Set<String> TRANSIENT = Set.of("40001", "40003", "40P01", "57P03", "08006");
+
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private final World world;
+  private final Cluster cluster;
+  private final Scheduler director;
+  private int requests;
+
+  Client(World world, Cluster cluster, Scheduler director) {
+    this.world = world;
+    this.cluster = cluster;
+    this.director = director;
+  }
+
+  /** Does the work on one new connection. Returns nothing if a fault interrupts it. */
+  <T> Optional<T> attempt(String database, Function<SqlConnection, T> work) {
+    Optional<T> result =
+        cluster
+            .gatewayFor(database)
+            .flatMap(gateway ->
+                inside(
+                    gateway.process(),
+                    () -> {
+                      try {
+                        return Optional.of(work.apply(gateway.connect(database)));
+                      } catch (SqlConnection.Failure e) {
+                        return tolerate(e.state, e);
+                      } catch (SqlException e) {
+                        return tolerate(e.state().code(), e);
+                      }
+                    }));
+    if (result.isEmpty()) {
+      director.sleep(RETRY);
+    }
+    return result;
+  }
+
+  private static <T> Optional<T> tolerate(String state, RuntimeException error) {
+    if (!TRANSIENT.contains(state)) {
+      throw error;
+    }
+    return Optional.empty();
+  }
+
+  /** Repeats the work until it gets through. */
+  <T> T insist(String database, Function<SqlConnection, T> work) {
+    while (true) {
+      Optional<T> result = attempt(database, work);
+      if (result.isPresent()) {
+        return result.get();
+      }
+    }
+  }
+
+  /** Calls the API until it answers, under one request id, and throws a refusal. */
+  <Q, R> R call(Endpoint<Q, R> endpoint, String name, Q request) {
+    var call =
+        new ApiCall(
+            endpoint.method().name(),
+            Endpoint.PREFIX + endpoint.path().replace("{name}", name),
+            Cluster.adminToken(),
+            "request" + ++requests,
+            Json.write(request));
+    while (true) {
+      Optional<ApiCall.Answer> answer =
+          cluster
+              .api()
+              .flatMap(api -> inside(api.process(), () -> Optional.of(api.catalog().answer(call))));
+      world.trace(() -> call + " gave " + answer.map(ApiCall.Answer::body));
+      if (answer.isPresent() && answer.get().status() != Problem.Kind.UNAVAILABLE.status()) {
+        return read(endpoint, answer.get());
+      }
+      director.sleep(RETRY);
+    }
+  }
+
+  <R> R call(Endpoint<Messages.Empty, R> endpoint, String name) {
+    return call(endpoint, name, Messages.Empty.EMPTY);
+  }
+
+  private static <R> R read(Endpoint<?, R> endpoint, ApiCall.Answer answer) {
+    try {
+      if (answer.status() != java.net.HttpURLConnection.HTTP_OK) {
+        throw new ApiException(Json.readAnswer(Problem.class, answer.body()));
+      }
+      return Json.readAnswer(endpoint.answer(), answer.body());
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits for an operation to end, and throws its problem. */
+  void finish(io.anabranch.api.Operation operation) {
+    while (!operation.finished()) {
+      director.sleep(RETRY);
+      operation = call(Endpoint.OPERATION, operation.id());
+    }
+    if (operation.problem() != null) {
+      throw new ApiException(operation.problem());
+    }
+  }
+
+  private <T> Optional<T> inside(SimulatedProcess process, Supplier<Optional<T>> work) {
+    var result = new CompletableFuture<Optional<T>>();
+    process.onCrash(() -> result.complete(Optional.empty()));
+    process
+        .spawn("client", work)
+        .whenComplete((value, failure) -> {
+          if (failure == null) {
+            result.complete(value);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+    return director.await(result);
+  }
+}

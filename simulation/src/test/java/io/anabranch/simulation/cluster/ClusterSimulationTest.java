@@ -1,0 +1,53 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.net.NodeKind;
+import io.anabranch.simulation.Seeds;
+import io.anabranch.simulation.World;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The whole system takes a branch through a schema change and a merge while clients write and
+ * machines fail. That exercises the schema switch, the cross-shard commit, the cut and the feed.
+ */
+class ClusterSimulationTest {
+  private static final Duration FAULTS_LAST = Duration.ofSeconds(20);
+
+  @Test
+  void keepsEveryPromiseUnderFaults() {
+    Seeds.run(100, ClusterSimulationTest::play, "merge", "cross-shard commit", "paused branch");
+  }
+
+  private static void play(World world) {
+    // A small change log makes a mirror fall off its end and be seeded again.
+    var retention = new LogRetention(world.chance(0.25) ? 8 << 10 : 1 << 30, Duration.ofDays(1));
+    try (var cluster = new Cluster(world, retention)) {
+      world.run(
+          Duration.ofMinutes(3),
+          director -> {
+            // With production itself spared, nothing excuses a slow or failed write.
+            boolean productionIsSpared = world.chance(0.3);
+            var client = new Client(world, cluster, director);
+            var ledger = new Ledger(world);
+            var application = new Application(world, client, ledger, director, productionIsSpared);
+            var developer = new Developer(world, client, ledger, application, director);
+            var faults =
+                new Faults(
+                    world,
+                    cluster,
+                    machine ->
+                        !productionIsSpared
+                            || (machine.kind != NodeKind.PRODUCTION_SHARD
+                                && machine.kind != NodeKind.PRODUCTION_GATEWAY));
+            developer.createTables();
+            application.start();
+            director.launch("faults", () -> faults.run(director, FAULTS_LAST));
+            developer.work();
+            faults.stop();
+            application.stop();
+            developer.audit();
+          });
+    }
+  }
+}

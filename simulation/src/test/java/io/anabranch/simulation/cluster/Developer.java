@@ -1,0 +1,257 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Problem;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.frontend.SqlConnection;
+import io.anabranch.simulation.World;
+import io.anabranch.simulation.cluster.Ledger.View;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Takes a schema change from a new branch to a merge, and looks at the branches on the way. */
+final class Developer {
+  static final String CHANGED = "changed";
+  static final String BYSTANDER = "bystander";
+  private static final String CHANGE =
+      """
+      ALTER TABLE entries ALTER COLUMN amount TYPE bigint, ADD COLUMN doubled bigint GENERATED ALWAYS AS (amount * 2) STORED;
+      CREATE UNIQUE INDEX by_amount ON entries (account, amount, transfer);
+      ALTER TABLE accounts ALTER COLUMN balance TYPE bigint, ADD COLUMN tier int NOT NULL DEFAULT 7;
+      ALTER TABLE labels ALTER COLUMN size TYPE smallint, ADD COLUMN colour text\
+      """;
+
+  private final World world;
+  private final Client client;
+  private final Ledger ledger;
+  private final Application application;
+  private final Scheduler director;
+  private final Map<String, Map<Integer, Long>> reached = new LinkedHashMap<>();
+
+  Developer(
+      World world, Client client, Ledger ledger, Application application, Scheduler director) {
+    this.world = world;
+    this.client = client;
+    this.ledger = ledger;
+    this.application = application;
+    this.director = director;
+  }
+
+  void createTables() {
+    client.insist(
+        Ledger.PRODUCTION,
+        sql ->
+            sql.run(
+                """
+                CREATE TABLE IF NOT EXISTS accounts (id int PRIMARY KEY, balance int NOT NULL, name text);
+                CREATE TABLE IF NOT EXISTS entries (account int, transfer int, amount int NOT NULL, PRIMARY KEY (account, transfer));
+                CREATE TABLE IF NOT EXISTS labels (id int PRIMARY KEY, size int)\
+                """));
+    String rows =
+        IntStream.range(0, Ledger.ACCOUNTS)
+            .mapToObj(id -> "(" + id + ", 0)")
+            .collect(Collectors.joining(", "));
+    client.insist(
+        Ledger.PRODUCTION,
+        sql -> {
+          ledger.learnShards(sql);
+          return sql.run(
+              "INSERT INTO accounts (id, balance) VALUES %1$s ON CONFLICT DO NOTHING; INSERT INTO labels VALUES %1$s ON CONFLICT DO NOTHING"
+                  .formatted(rows));
+        });
+  }
+
+  void work() {
+    create(CHANGED);
+    if (world.chance(0.6)) {
+      create(BYSTANDER);
+    }
+    browse();
+    alter();
+    browse();
+    if (reached.containsKey(BYSTANDER) && world.chance(0.5)) {
+      whilePaused(BYSTANDER, this::merge);
+    } else {
+      merge();
+    }
+    browse();
+  }
+
+  private void create(String branch) {
+    client.finish(client.call(Endpoint.CREATE, branch, new Messages.CreateBranch(false, null)));
+    reached.put(branch, Map.of());
+  }
+
+  private void browse() {
+    for (int left = 1 + world.random().nextInt(3); left > 0; left--) {
+      String branch = world.pick(List.copyOf(reached.keySet()));
+      application.noteOnBranch(branch);
+      look(branch);
+      if (world.chance(0.5)) {
+        whilePaused(
+            branch,
+            () -> director.sleep(world.between(Duration.ofMillis(10), Duration.ofSeconds(1))));
+      }
+    }
+  }
+
+  private View look(String branch) {
+    View view = client.insist(branch, sql -> ledger.read(branch, sql));
+    reached
+        .get(branch)
+        .forEach((shard, earlier) ->
+            world.check(
+                earlier <= view.before().get(shard),
+                "P never goes back",
+                branch,
+                shard,
+                earlier,
+                view.before()));
+    reached.put(branch, view.after());
+    return view;
+  }
+
+  private void whilePaused(String branch, Runnable meanwhile) {
+    client.finish(client.call(Endpoint.PAUSE, branch));
+    View first = look(branch);
+    ledger.expectConsistent(first);
+    meanwhile.run();
+    View second = look(branch);
+    world.check(
+        first.before().equals(second.after())
+            && first.amounts().equals(second.amounts())
+            && first.balances().equals(second.balances()),
+        "a paused branch holds still",
+        first,
+        second);
+    world.count("paused branch");
+    client.finish(client.call(Endpoint.RESUME, branch));
+  }
+
+  /** An attempt whose gateway died may still take effect, so each one looks first. */
+  private void alter() {
+    while (!client.insist(
+        CHANGED, sql -> sql.run("SELECT * FROM accounts LIMIT 1").getFirst().size() > 3)) {
+      try {
+        client.attempt(CHANGED, sql -> sql.run(CHANGE));
+      } catch (SqlConnection.Failure e) {
+        if (!Set.of(SqlState.NUMERIC_VALUE_OUT_OF_RANGE.code(), SqlState.DUPLICATE_COLUMN.code())
+            .contains(e.state)) {
+          throw e;
+        }
+        director.sleep(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  private void merge() {
+    boolean cancel = world.chance(0.25);
+    MergeStatus status = start();
+    if (cancel) {
+      director.sleep(world.between(Duration.ofMillis(5), Duration.ofSeconds(1)));
+      status = cancel();
+    }
+    while (status.state() != MergeStatus.State.MERGED) {
+      director.sleep(Duration.ofMillis(20));
+      status =
+          switch (status.state()) {
+            case CANCELLED -> restart();
+            case BLOCKED -> apply();
+            case REFUSED ->
+                throw new AssertionError("a merge without conflicts was refused: " + status);
+            default -> client.call(Endpoint.MERGE_WAIT, CHANGED);
+          };
+    }
+    world.count(status.swapAttempts() > 1 ? "merge after an aborted swap" : "merge");
+    application.merged();
+  }
+
+  private MergeStatus start() {
+    client.call(Endpoint.MERGE_REQUEST, CHANGED);
+    client.call(Endpoint.MERGE_APPROVE, CHANGED, new Messages.Approve(null));
+    return apply();
+  }
+
+  private MergeStatus restart() {
+    world.count("cancelled merge");
+    world.check(
+        client.insist(Ledger.PRODUCTION, sql -> sql.run("SELECT * FROM accounts")).stream()
+            .allMatch(row -> row.size() == 3),
+        "a cancelled merge changes nothing");
+    return start();
+  }
+
+  private MergeStatus apply() {
+    return client.call(Endpoint.MERGE_APPLY, CHANGED, new Messages.Apply(false));
+  }
+
+  private MergeStatus cancel() {
+    try {
+      return client.call(Endpoint.MERGE_CANCEL, CHANGED);
+    } catch (ApiException tooLate) {
+      world.check(
+          tooLate.problem().kind() == Problem.Kind.REFUSED,
+          "a late cancel is refused",
+          tooLate.problem());
+      return client.call(Endpoint.MERGE, CHANGED);
+    }
+  }
+
+  /** With the writers stopped, every database must hold all that was committed. */
+  void audit() {
+    client.insist(Ledger.PRODUCTION, sql -> sql.run("SELECT id FROM accounts FOR UPDATE"));
+    View production = client.insist(Ledger.PRODUCTION, sql -> ledger.read(Ledger.PRODUCTION, sql));
+    ledger.expectConsistent(production);
+    auditIndex(Ledger.PRODUCTION, production);
+    for (String branch : List.copyOf(reached.keySet())) {
+      var positions = new Messages.WaitFor(List.copyOf(production.after().values()));
+      while (!client.call(Endpoint.WAIT, branch, positions).reached()) {
+        director.sleep(Duration.ofMillis(100));
+      }
+      View view = look(branch);
+      ledger.expectConsistent(view);
+      world.check(
+          view.amounts().entrySet().containsAll(production.amounts().entrySet()),
+          "a branch catches up with production",
+          branch);
+      auditIndex(branch, view);
+    }
+    ledger.checkViews();
+  }
+
+  private void auditIndex(String database, View view) {
+    for (int account = 0; account < Ledger.ACCOUNTS; account++) {
+      int key = account;
+      var found =
+          client.insist(
+              database,
+              sql ->
+                  sql.run(
+                      "SELECT transfer FROM entries WHERE account = "
+                          + key
+                          + " AND amount = 0 ORDER BY transfer"));
+      var expected =
+          view.amounts().keySet().stream()
+              .filter(id -> Objects.equals(view.amounts().get(id).get(key), 0))
+              .map(id -> List.of(id.toString()))
+              .toList();
+      world.check(
+          found.equals(expected),
+          "an index agrees with its table",
+          database,
+          account,
+          found,
+          expected);
+    }
+  }
+}

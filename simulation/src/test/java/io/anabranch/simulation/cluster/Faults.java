@@ -1,0 +1,118 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.simulation.World;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Crashes, pauses and cuts off machines: at random moments, and at the steps of each protocol. */
+final class Faults {
+  private final World world;
+  private final Cluster cluster;
+  private final List<Machine> targets;
+  private final Map<String, Integer> strikesLeft = new HashMap<>();
+  private final Set<NodeKind> lostADisk = EnumSet.noneOf(NodeKind.class);
+  private boolean over;
+
+  Faults(World world, Cluster cluster, Predicate<Machine> exposed) {
+    this.world = world;
+    this.cluster = cluster;
+    targets = cluster.machines().stream().filter(exposed).toList();
+  }
+
+  void run(Scheduler director, Duration length) {
+    targets.forEach(machine -> machine.onFailpoint(this::atStep));
+    Duration calm =
+        world.pick(List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(10)));
+    world.after(length, this::stop);
+    while (true) {
+      director.sleep(world.between(Duration.ofMillis(100), calm));
+      if (over) {
+        return;
+      }
+      Machine victim = world.pick(targets);
+      if (victim.process().alive()) {
+        world
+            .pick(
+                List.<Consumer<Machine>>of(
+                    this::strike,
+                    this::strike,
+                    this::strike,
+                    Machine::stopCleanly,
+                    this::cutLink,
+                    this::loseDisk,
+                    this::moveLeaders))
+            .accept(victim);
+      }
+    }
+  }
+
+  void stop() {
+    over = true;
+  }
+
+  /** Each run picks a few steps, and strikes at some of the times that they are reached. */
+  private void atStep(Machine machine, String step) {
+    int left =
+        strikesLeft.computeIfAbsent(
+            step, _ -> world.chance(0.12) ? 1 + world.random().nextInt(2) : 0);
+    if (!over && left > 0 && world.chance(0.5)) {
+      strikesLeft.put(step, left - 1);
+      world.count("fault at " + step.substring(0, step.lastIndexOf('.')));
+      strike(machine);
+    }
+  }
+
+  private void strike(Machine victim) {
+    Duration length = length();
+    switch (world.random().nextInt(6)) {
+      case 0, 1, 2 -> victim.process().crash();
+      case 3 -> {
+        world.trace(() -> victim.id + " pauses for " + length);
+        victim.process().pause(length);
+      }
+      case 4 ->
+          cut(victim.id + " and all", (from, to) -> from.equals(victim.id) != to.equals(victim.id));
+      default -> {
+        boolean outward = world.chance(0.5);
+        cut(
+            victim.id + (outward ? " outward" : " inward"),
+            (from, to) -> (outward ? from : to).equals(victim.id));
+      }
+    }
+  }
+
+  private void cutLink(Machine victim) {
+    Machine other = world.pick(cluster.machines());
+    cut(victim.id + " to " + other.id, (from, to) -> from.equals(victim.id) && to.equals(other.id));
+  }
+
+  private void cut(String what, java.util.function.BiPredicate<NodeId, NodeId> fromTo) {
+    Duration length = length();
+    world.trace(() -> "cut " + what + " for " + length);
+    cluster.network.cut(fromTo, length);
+  }
+
+  private void loseDisk(Machine victim) {
+    if (lostADisk.add(victim.kind)) {
+      victim.loseDisk();
+    }
+  }
+
+  private void moveLeaders(Machine victim) {
+    victim.groups().forEach(RaftGroup::handOver);
+  }
+
+  private Duration length() {
+    return world.between(Duration.ofMillis(50), Duration.ofSeconds(4));
+  }
+}
