@@ -116,8 +116,10 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     return Call.start(
         group,
         request,
-        (envelope, call) -> link(to, request.lane()).submit(envelope, call, timeout));
-  }
+        (envelope, call) -> carry(to, request.lane(), envelope, call, timeout)); }
+
+/** Sends a request that is already encoded. */
+public void carry(NodeId to, Lane lane, Envelope request, Call<?> call, Duration timeout) { link(to, lane).submit(request, call, timeout); }
 
   @Override
   public void send(NodeId to, int group, Message message) {
