@@ -1,30 +1,40 @@
 package io.anabranch.system;
 
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.anabranch.testkit.cluster.NodeStatus;
-import io.anabranch.testkit.cluster.Outcome;
-import org.junit.jupiter.api.Test;
-import io.anabranch.testkit.cluster.TestCluster;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.NodeStatus;
+import io.anabranch.testkit.cluster.Outcome;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** The main job through the command line, and what is left of it after every kind of stop. */
 class LifecycleTest {
   private static final String TOTALS = "SELECT count(*), sum(cents) FROM charges";
 
   private static String insert(int first, int last) {
-    return "INSERT INTO charges (id, cents) VALUES " + IntStream.rangeClosed(first, last).mapToObj(id -> "(" + id + ", 10)").collect(Collectors.joining(","));
+    return "INSERT INTO charges (id, cents) VALUES "
+        + IntStream.rangeClosed(first, last)
+            .mapToObj(id -> "(" + id + ", 10)")
+            .collect(Collectors.joining(","));
   }
 
-  @Test void dataAndBranchesSurviveDownAndKill() throws IOException, SQLException {
+  @Test
+  void dataAndBranchesSurviveDownAndKill() throws IOException, SQLException {
     try (var cluster = TestCluster.start(2, 3)) {
-      cluster.execute(PRODUCTION, "CREATE TABLE charges (id bigint PRIMARY KEY, cents int)", insert(1, 100));
+      cluster.execute(
+          PRODUCTION, "CREATE TABLE charges (id bigint PRIMARY KEY, cents int)", insert(1, 100));
       cluster.ok("branch", "create", "tax");
       cluster.ok("branch", "create", "still", "--paused");
-      cluster.execute("tax", "ALTER TABLE charges ALTER cents TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (cents / 5) STORED", insert(1001, 1001));
+      cluster.execute(
+          "tax",
+          "ALTER TABLE charges ALTER cents TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (cents / 5) STORED",
+          insert(1001, 1001));
       cluster.execute(PRODUCTION, insert(101, 200));
 
       cluster.ok("down");
@@ -51,11 +61,13 @@ class LifecycleTest {
     assertThat(cluster.query("still", TOTALS)).containsExactly("100|1000");
   }
 
-  @Test void mistakesGetTheirExitCodesAndChangeNothing() throws IOException {
+  @Test
+  void mistakesGetTheirExitCodesAndChangeNothing() throws IOException {
     try (var cluster = TestCluster.start(1, 1)) {
       List<Long> pids = cluster.nodes().stream().map(NodeStatus::pid).toList();
       assertThat(cluster.run("up", "--shards", "2").exitCode()).isEqualTo(2);
-      assertThat(cluster.run("up", "--log-retention", "lots").errors()).contains("'lots' is not a size");
+      assertThat(cluster.run("up", "--log-retention", "lots").errors())
+          .contains("'lots' is not a size");
       assertThat(cluster.run("start-node", "nobody").exitCode()).isEqualTo(2);
       assertThat(cluster.run("branch", "create", "no spaces").exitCode()).isEqualTo(2);
       Outcome missing = cluster.run("branch", "status", "absent");

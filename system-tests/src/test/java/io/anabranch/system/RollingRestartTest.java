@@ -1,38 +1,53 @@
 package io.anabranch.system;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.anabranch.testkit.cluster.NodeStatus;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.anabranch.testkit.cluster.TestCluster;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.NodeStatus;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** Restarts every node that holds data while clients write, and allows no error. */
 class RollingRestartTest {
   private static final int WRITERS = 4;
   private static final long IDS_PER_WRITER = 1_000_000_000;
 
-  @Test void noWriteFails() throws IOException, SQLException {
+  @Test
+  void noWriteFails() throws IOException, SQLException {
     try (var cluster = TestCluster.start(2, 3)) {
       cluster.execute(PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)");
       cluster.ok("branch", "create", "b");
       var stop = new AtomicBoolean();
-      var writers = IntStream.range(0, WRITERS).mapToObj(writer -> CompletableFuture.supplyAsync(() -> write(cluster, writer * IDS_PER_WRITER, stop), Thread::startVirtualThread)).toList();
-      List<NodeStatus> before = cluster.nodes().stream().filter(node -> !node.role().equals("gateway")).toList();
+      var writers =
+          IntStream.range(0, WRITERS)
+              .mapToObj(writer ->
+                  CompletableFuture.supplyAsync(
+                      () -> write(cluster, writer * IDS_PER_WRITER, stop),
+                      Thread::startVirtualThread))
+              .toList();
+      List<NodeStatus> before =
+          cluster.nodes().stream().filter(node -> !node.role().equals("gateway")).toList();
 
-      cluster.ok(Stream.concat(Stream.of("restart"), before.stream().map(NodeStatus::id)).toArray(String[]::new));
+      cluster.ok(
+          Stream.concat(Stream.of("restart"), before.stream().map(NodeStatus::id))
+              .toArray(String[]::new));
 
       stop.set(true);
       long acknowledged = writers.stream().mapToLong(CompletableFuture::join).sum();
-      assertThat(cluster.nodes()).extracting(NodeStatus::pid).doesNotContainAnyElementsOf(before.stream().map(NodeStatus::pid).toList());
+      assertThat(cluster.nodes())
+          .extracting(NodeStatus::pid)
+          .doesNotContainAnyElementsOf(before.stream().map(NodeStatus::pid).toList());
       assertThat(acknowledged).isPositive();
-      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t")).containsExactly("" + acknowledged);
+      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t"))
+          .containsExactly("" + acknowledged);
       cluster.ok("branch", "wait", "b");
       assertThat(cluster.query("b", "SELECT count(*) FROM t")).containsExactly("" + acknowledged);
     }
@@ -41,10 +56,15 @@ class RollingRestartTest {
   /** Every fourth statement spans shards. Returns the rows acknowledged. */
   private static long write(TestCluster cluster, long firstId, AtomicBoolean stop) {
     long id = firstId;
-    try (var connection = cluster.connect(PRODUCTION); var statement = connection.createStatement()) {
+    try (var connection = cluster.connect(PRODUCTION);
+        var statement = connection.createStatement()) {
       for (int round = 0; !stop.get(); round++) {
         int rows = round % 4 == 0 ? 3 : 1;
-        statement.execute("INSERT INTO t VALUES " + java.util.stream.LongStream.range(id, id + rows).mapToObj(key -> "(" + key + ")").collect(Collectors.joining(",")));
+        statement.execute(
+            "INSERT INTO t VALUES "
+                + java.util.stream.LongStream.range(id, id + rows)
+                    .mapToObj(key -> "(" + key + ")")
+                    .collect(Collectors.joining(",")));
         id += rows;
       }
       return id - firstId;
