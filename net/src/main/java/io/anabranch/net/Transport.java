@@ -28,6 +28,8 @@ public interface Transport {
 
   NodeId self();
 
+  NodeKind kind();
+
   /**
    * Sends a request, at most once. The future fails with a {@link CallException}, or with the
    * handler's {@code SqlException}. Requests that one thread sends on one lane arrive in order, but

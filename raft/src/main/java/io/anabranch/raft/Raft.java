@@ -82,7 +82,7 @@ public final class Raft<R> implements RaftGroup<R> {
         new FileTransfer(transport, scheduler, FileTransfer.Purpose.SNAPSHOT, config.group());
     applier = new Applier<>(machine, loop, strand, log, applied);
     replica = new Replica(config, transport, scheduler, strand, log, applier, machine, files);
-    Set<NodeKind> kinds = NodeKind.ANY;
+    Set<NodeKind> kinds = Set.of(transport.kind());
     registrations =
         List.of(
             transport.receive(config.group(), RaftMessage.class, kinds, this::receive),

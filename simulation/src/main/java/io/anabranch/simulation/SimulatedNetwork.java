@@ -95,6 +95,11 @@ public final class SimulatedNetwork {
     }
 
     @Override
+    public NodeKind kind() {
+      return peer.kind();
+    }
+
+    @Override
     public NodeId self() {
       return peer.id();
     }

@@ -1,5 +1,4 @@
 package io.anabranch.net.files;
-import java.nio.file.Files;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
@@ -10,6 +9,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -99,9 +99,11 @@ public final class FileTransfer {
   }
 
   /** Returns the folder of the files that a fetch has finished so far, to serve them onward. */
-public static Path finishedFiles(Path folder) { return Files.exists(folder) ? folder : partial(folder).resolve(FolderFetch.WHOLE); }
+  public static Path finishedFiles(Path folder) {
+    return Files.exists(folder) ? folder : partial(folder).resolve(FolderFetch.WHOLE);
+  }
 
-private static Chunks.Answer read(Path folder, Chunks.Read read) {
+  private static Chunks.Answer read(Path folder, Chunks.Read read) {
     try (var file = FileChannel.open(folder.resolve(read.file()))) {
       byte[] bytes = Chunks.read(file, read.offset(), read.length());
       int checksum = Chunks.checksum(bytes);

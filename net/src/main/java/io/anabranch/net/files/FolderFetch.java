@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
  * resumed copy trusts the whole files and checks the others against the source, piece by piece.
  */
 final class FolderFetch {
- static final String WHOLE = "whole";
+  static final String WHOLE = "whole";
 
   /** While one file waits for the disk, the other uses the network. */
   private static final int PARALLEL_FILES = 2;

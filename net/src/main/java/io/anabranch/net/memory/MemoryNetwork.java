@@ -60,6 +60,11 @@ public final class MemoryNetwork implements AutoCloseable {
     }
 
     @Override
+    public NodeKind kind() {
+      return peer.kind();
+    }
+
+    @Override
     public NodeId self() {
       return peer.id();
     }

@@ -9,6 +9,7 @@ import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Topology;
@@ -104,6 +105,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   /** Connects ahead of need, which also tells the node where this one listens. */
   public void connect(NodeId to, Lane lane) {
     send(to, Topology.NODE_GROUP, new Knock(lane));
+  }
+
+  @Override
+  public NodeKind kind() {
+    return endpoint.credentials().identity().peer().kind();
   }
 
   @Override

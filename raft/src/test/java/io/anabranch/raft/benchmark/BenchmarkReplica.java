@@ -67,7 +67,7 @@ final class BenchmarkReplica implements StateMachine<Done> {
     members.forEach(id ->
         addresses.put(id, new AddressBook.Entry("127.0.0.1", ports.get(addresses.size()), 1)));
     try {
-      
+
       var transport =
           new TcpTransport(
               Credentials.read(folder.resolve("credentials")),

@@ -127,7 +127,10 @@ final class Cluster implements AutoCloseable {
             .toList();
     Catalog catalog =
         Catalog.start(
-            new CatalogSettings(machine.folder(), topology, members, ADMIN), transport, process);
+            new CatalogSettings(machine.folder(), topology, members, ADMIN),
+            transport,
+            process,
+            machine::openRaft);
     apis.put(machine.id, new Api(process, catalog));
     machine.onCleanStop(catalog::close);
   }
