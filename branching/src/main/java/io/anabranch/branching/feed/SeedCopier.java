@@ -106,9 +106,7 @@ public final class SeedCopier implements AutoCloseable {
     old.stopped = true;
     old.fetch.cancel(false);
     copy = null;
-    if (!old.store.staged().isEmpty()) {
-      lastTask = lastTask.thenCompose(_ -> host.scheduler().offload(() -> discard(old.store)));
-    }
+    lastTask = lastTask.thenCompose(_ -> discardStaged(old.store));
     host.loop()
         .schedule(
             LINGER,
@@ -123,7 +121,9 @@ public final class SeedCopier implements AutoCloseable {
   /** Removes what a crash left behind. */
   private void sweep(MirrorState.@Nullable Seed seed) {
     swept = true;
-    Store store = host.store();
+    if (seed == null) {
+      discardStaged(host.store());
+    }
     lastTask =
         host.scheduler()
             .offload(() -> {
@@ -134,13 +134,18 @@ public final class SeedCopier implements AutoCloseable {
                               .toString()
                               .startsWith(seed.checkpoint().manifest().id()))
                   .forEach(Folders::delete);
-              return seed == null ? discard(store) : Done.DONE;
+              return Done.DONE;
             });
   }
 
-  private static Done discard(Store store) {
-    store.discardStaged();
-    return Done.DONE;
+  private CompletableFuture<Void> discardStaged(Store store) {
+    return CompletableFuture.runAsync(
+        () -> {
+          if (store.equals(host.store()) && !store.staged().isEmpty()) {
+            store.discardStaged();
+          }
+        },
+        host.loop());
   }
 
   private Done delete(String id) {
@@ -185,6 +190,7 @@ public final class SeedCopier implements AutoCloseable {
           List<NodeId> sources = new ArrayList<>(peers);
           sources.addFirst(seed.checkpoint().holder());
           fetchFrom(sources);
+          host.scheduler().await(discardStaged(store));
           host.scheduler().await(host.scheduler().offload(this::stage));
           host.loop().execute(host::retryApply);
           break;
@@ -236,7 +242,6 @@ public final class SeedCopier implements AutoCloseable {
     private Done stage() {
       Failpoints.reach("seed.copied");
       store.flush();
-      store.discardStaged();
       try {
         Folders.stage(store, root.resolve(id()), seed.trees());
       } catch (StoreException e) {
