@@ -1,32 +1,33 @@
 package io.anabranch.store;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import io.anabranch.base.Bytes;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.anabranch.model.schema.ColumnId;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.time.Duration;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
-import java.util.HashMap;
-import java.io.IOException;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
-import java.util.stream.IntStream;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
-import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.change.RowMapping;
 import java.util.SplittableRandom;
-import io.anabranch.model.type.Type;
-import io.anabranch.model.expr.Typing;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Times the standard change on one store, without the layers above it, under 1,000 writes a second
  * that each sync a log first. Arguments: folder, rows, memory in MB, repeats, and a variant.
@@ -36,50 +37,98 @@ final class BuildBenchmark {
   private static final TreeId INDEX = new TreeId(2);
   private static final int ROWS_PER_ACCOUNT = 100;
   private static final long WRITE_INTERVAL_NANOS = 1_000_000;
-  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.INTEGER, Type.BIGINT, Type.INTEGER, Type.TEXT, Type.TEXT, Type.TIMESTAMP, Type.TEXT);
+  private static final List<Type> TYPES =
+      List.of(
+          Type.BIGINT,
+          Type.INTEGER,
+          Type.BIGINT,
+          Type.INTEGER,
+          Type.TEXT,
+          Type.TEXT,
+          Type.TIMESTAMP,
+          Type.TEXT);
   private static final Layout LAYOUT = layout(TYPES);
   private static final RowCodec CODEC = new RowCodec(LAYOUT);
-  private static final List<String> WORDS = List.of("freight fuel surcharge pallet customs demurrage harbor storage insurance handling container express".split(" "));
-  private static final Map<TreeId, TreeDef> TABLE = Map.of(ROOT, new TreeDef.Root(LAYOUT), INDEX, index(ROOT, false, 0, 2));
+  private static final List<String> WORDS =
+      List.of(
+          "freight fuel surcharge pallet customs demurrage harbor storage insurance handling container express"
+              .split(" "));
+  private static final Map<TreeId, TreeDef> TABLE =
+      Map.of(ROOT, new TreeDef.Root(LAYOUT), INDEX, index(ROOT, false, 0, 2));
 
   private final Replica replica;
   private final long rows;
   private final RandomGenerator random = new SplittableRandom(1);
 
-  private BuildBenchmark(Replica replica, long rows) { this.replica = replica; this.rows = rows; }
+  private BuildBenchmark(Replica replica, long rows) {
+    this.replica = replica;
+    this.rows = rows;
+  }
 
   public static void main(String[] arguments) throws IOException {
     Storage storage = Storage.start(Long.parseLong(arguments[2]) << 20, Replica.SCHEDULER);
     try (Replica replica = new Replica(Path.of(arguments[0]), storage)) {
       BuildBenchmark benchmark = new BuildBenchmark(replica, Long.parseLong(arguments[1]));
       benchmark.load();
-      for (int i = 0; i < Integer.parseInt(arguments[3]); i++) { benchmark.measure(arguments[4]); }
+      for (int i = 0; i < Integer.parseInt(arguments[3]); i++) {
+        benchmark.measure(arguments[4]);
+      }
     }
   }
 
   private static Layout layout(List<Type> types) {
-    return new Layout(IntStream.range(0, types.size()).mapToObj(i -> new Layout.Field(new ColumnId(i), types.get(i))).toList(), List.of(new ColumnId(0), new ColumnId(1)));
+    return new Layout(
+        IntStream.range(0, types.size())
+            .mapToObj(i -> new Layout.Field(new ColumnId(i), types.get(i)))
+            .toList(),
+        List.of(new ColumnId(0), new ColumnId(1)));
   }
 
-  private static Expr column(int number) { return new Expr.ColumnRef(TYPES.get(number), new ColumnId(number)); }
+  private static Expr column(int number) {
+    return new Expr.ColumnRef(TYPES.get(number), new ColumnId(number));
+  }
 
   private static TreeDef index(TreeId source, boolean unique, int... columns) {
-    return new TreeDef.Entries(source, null, IntStream.of(columns).mapToObj(c -> new Index.Part(column(c), false, false)).toList(), null, unique);
+    return new TreeDef.Entries(
+        source,
+        null,
+        IntStream.of(columns).mapToObj(c -> new Index.Part(column(c), false, false)).toList(),
+        null,
+        unique);
   }
 
   private void put(Batch batch, long number, boolean exists) {
-    String memo = random.ints(5, 0, WORDS.size()).mapToObj(WORDS::get).collect(Collectors.joining(" ")) + " " + Long.toHexString(random.nextLong() >>> 24);
-    Bytes row = CODEC.encode(List.<Object>of(number / ROWS_PER_ACCOUNT, number % ROWS_PER_ACCOUNT, random.nextLong(1L << 40), random.nextLong(1_000_000),
-        "USD", List.of("open", "paid", "disputed").get(random.nextInt(3)), random.nextLong(1L << 49), memo));
+    String memo =
+        random.ints(5, 0, WORDS.size()).mapToObj(WORDS::get).collect(Collectors.joining(" "))
+            + " "
+            + Long.toHexString(random.nextLong() >>> 24);
+    Bytes row =
+        CODEC.encode(
+            List.<Object>of(
+                number / ROWS_PER_ACCOUNT,
+                number % ROWS_PER_ACCOUNT,
+                random.nextLong(1L << 40),
+                random.nextLong(1_000_000),
+                "USD",
+                List.of("open", "paid", "disputed").get(random.nextInt(3)),
+                random.nextLong(1L << 49),
+                memo));
     Bytes key = CODEC.key(row);
     batch.write(ROOT, key, exists ? batch.get(ROOT, key) : null, row);
   }
 
   private void commit(Consumer<Batch> writes) {
-    replica.ask(store -> { Batch batch = store.batch(); writes.accept(batch); batch.commit(store.appliedIndex() + 1); return true; });
+    replica.ask(store -> {
+      Batch batch = store.batch();
+      writes.accept(batch);
+      batch.commit(store.appliedIndex() + 1);
+      return true;
+    });
   }
 
-  private void reshape(Map<TreeId, TreeDef> trees) { commit(batch -> batch.reshape(new Forest(trees, Map.of()))); }
+  private void reshape(Map<TreeId, TreeDef> trees) {
+    commit(batch -> batch.reshape(new Forest(trees, Map.of())));
+  }
 
   private void load() {
     reshape(TABLE);
@@ -87,25 +136,35 @@ final class BuildBenchmark {
     long present = replica.ask(store -> store.tree(ROOT, null).count());
     for (long next = present; next < rows; next += 1000) {
       long from = next;
-      commit(batch -> { for (long number = from; number < Math.min(rows, from + 1000); number++) { put(batch, number, false); } });
+      commit(batch -> {
+        for (long number = from; number < Math.min(rows, from + 1000); number++) {
+          put(batch, number, false);
+        }
+      });
     }
-    System.out.printf("loaded %,d rows in %.1f s%n", rows - present, (System.nanoTime() - began) / 1e9);
+    System.out.printf(
+        "loaded %,d rows in %.1f s%n", rows - present, (System.nanoTime() - began) / 1e9);
   }
 
   private Map<TreeId, TreeDef> change(String variant) {
-    List<Expr> values = new ArrayList<>(IntStream.range(0, TYPES.size()).mapToObj(BuildBenchmark::column).toList());
+    List<Expr> values =
+        new ArrayList<>(IntStream.range(0, TYPES.size()).mapToObj(BuildBenchmark::column).toList());
     values.set(3, Typing.cast(column(3), Type.BIGINT));
     values.add(Tables.apply(values.get(3), "/", Tables.number(5)));
     Layout after = layout(values.stream().map(Expr::type).toList());
-    if (variant.equals("rekey")) { after = new Layout(after.fields(), List.of(new ColumnId(2), new ColumnId(0))); }
+    if (variant.equals("rekey")) {
+      after = new Layout(after.fields(), List.of(new ColumnId(2), new ColumnId(0)));
+    }
     Map<TreeId, TreeDef> trees = new HashMap<>(TABLE);
     TreeId shadow = new TreeId(3);
     trees.put(shadow, new TreeDef.Rows(ROOT, null, new RowMapping(LAYOUT, after, values)));
-    trees.put(new TreeId(4), switch (variant) {
-      case "scattered" -> index(shadow, false, 2, 5);
-      case "unique" -> index(shadow, true, 0, 2);
-      default -> index(shadow, false, 0, 5, 2);
-    });
+    trees.put(
+        new TreeId(4),
+        switch (variant) {
+          case "scattered" -> index(shadow, false, 2, 5);
+          case "unique" -> index(shadow, true, 0, 2);
+          default -> index(shadow, false, 0, 5, 2);
+        });
     return trees;
   }
 
@@ -116,32 +175,65 @@ final class BuildBenchmark {
     Duration cpu = cpu();
     long began = System.nanoTime();
     reshape(trees);
-    String during = writeUntil(Replica.SCHEDULER.spawn("watch", () -> { replica.await(trees.keySet()); return true; }));
+    String during =
+        writeUntil(
+            Replica.SCHEDULER.spawn(
+                "watch",
+                () -> {
+                  replica.await(trees.keySet());
+                  return true;
+                }));
     double seconds = (System.nanoTime() - began) / 1e9;
-    System.out.printf("%s: %.2f s, %.2fM rows/s, %.2f us of CPU a row; idle %s; during %s%n", variant, seconds, rows / seconds / 1e6, cpu().minus(cpu).toNanos() / 1e3 / rows, idle, during);
+    System.out.printf(
+        "%s: %.2f s, %.2fM rows/s, %.2f us of CPU a row; idle %s; during %s%n",
+        variant,
+        seconds,
+        rows / seconds / 1e6,
+        cpu().minus(cpu).toNanos() / 1e3 / rows,
+        idle,
+        during);
     reshape(TABLE);
-    Replica.SCHEDULER.sleep(Duration.ofSeconds(5));
+    Replica.SCHEDULER.sleep(Duration.ofSeconds(3));
   }
 
-  private static Duration cpu() { return ProcessHandle.current().info().totalCpuDuration().orElseThrow(); }
+  private static Duration cpu() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
 
   /** Writes in an open loop, with one sync for all that are due, and describes the latencies. */
   private String writeUntil(CompletableFuture<?> end) throws IOException {
     List<Double> total = new ArrayList<>();
     List<Double> applying = new ArrayList<>();
-    try (FileChannel log = FileChannel.open(replica.folder.resolve("benchmark-log"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel log =
+        FileChannel.open(
+            replica.folder.resolve("benchmark-log"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
       // Like the Raft log, this one overwrites zeros, so that a sync changes no metadata.
- while (log.size() < 8 << 20) { log.write(ByteBuffer.allocate(4096)); }
- log.position(0).force(true);
- for (long due = System.nanoTime(); !end.isDone(); ) {
+      while (log.size() < 8 << 20) {
+        log.write(ByteBuffer.allocate(4096));
+      }
+      log.position(0).force(true);
+      // Like the Raft log, this one overwrites zeros, so that a sync changes no metadata.
+      while (log.size() < 8 << 20) {
+        log.write(ByteBuffer.allocate(4096));
+      }
+      log.position(0).force(true);
+      for (long due = System.nanoTime(); !end.isDone(); ) {
         LockSupport.parkNanos(due - System.nanoTime());
         long count = 1 + Math.max(0, System.nanoTime() - due) / WRITE_INTERVAL_NANOS;
         log.write(ByteBuffer.allocate(300));
         log.force(false);
         long synced = System.nanoTime();
-        commit(batch -> { for (int i = 0; i < count; i++) { put(batch, (long) (Math.pow(random.nextDouble(), 4) * rows), true); } });
+        commit(batch -> {
+          for (int i = 0; i < count; i++) {
+            put(batch, (long) (Math.pow(random.nextDouble(), 4) * rows), true);
+          }
+        });
         applying.add((System.nanoTime() - synced) / 1e6);
-        for (int i = 0; i < count; i++, due += WRITE_INTERVAL_NANOS) { total.add((System.nanoTime() - due) / 1e6); }
+        for (int i = 0; i < count; i++, due += WRITE_INTERVAL_NANOS) {
+          total.add((System.nanoTime() - due) / 1e6);
+        }
       }
     }
     end.join();
@@ -150,6 +242,8 @@ final class BuildBenchmark {
 
   private static String describe(List<Double> millis) {
     Collections.sort(millis);
-    return "%.2f/%.2f/%.1f".formatted(millis.get(millis.size() / 2), millis.get(millis.size() * 99 / 100), millis.getLast());
+    return "%.2f/%.2f/%.1f"
+        .formatted(
+            millis.get(millis.size() / 2), millis.get(millis.size() * 99 / 100), millis.getLast());
   }
 }

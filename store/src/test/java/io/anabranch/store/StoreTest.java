@@ -239,7 +239,9 @@ class StoreTest {
     replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
     Replica.until(() -> replica.ask(s -> s.progress(SHADOW)).phase() == BuildProgress.Phase.FAILED);
     assertThat(replica.ask(s -> s.progress(SHADOW)).failure()).contains("checksum");
-    Failpoints.listen(null); replica.store.flush(); replica.crash();
+    Failpoints.listen(null);
+    replica.store.flush();
+    replica.crash();
     replica.reshape(ALL);
     checkAll(replica);
   }

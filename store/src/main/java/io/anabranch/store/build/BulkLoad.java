@@ -128,21 +128,22 @@ final class BulkLoad {
   }
 
   private Product scan(String name, KeyRange range) {
+    Meter.Part part = meter.part();
     Product product =
         workshop.once(
             name,
             Product.class,
             () -> {
               try (View view = crew.view();
-                  Task task = new Task(workshop, name, build.members().size());
+                  Task task = new Task(workshop, name, build.members().size(), crew.shift());
                   Scan scan = build.input().scan(view, range, SpaceScan.Order.BULK)) {
                 return task.run(
                     scan,
-                    new Pipeline(build, task).childrenOf(build.source(), build.layout()),
-                    crew.shift());
+                    part.counting(
+                        new Pipeline(build, task).childrenOf(build.source(), build.layout())));
               }
             });
-    meter.add(product.consumed().count(), product.consumedBytes());
+    part.finish(product);
     Failpoints.reach("build.range-done");
     return product;
   }

@@ -1,9 +1,7 @@
 package io.anabranch.store.build;
 
 import io.anabranch.store.rocks.Rocks;
-import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.View;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -11,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -19,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of one build on the builder threads, paces them, and stops them all together. */
 final class Crew {
-  private static final long LONGEST_REST_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Rocks rocks;
   private final Workers workers;
@@ -102,34 +98,6 @@ final class Crew {
   }
 
   Shift shift() {
-    return new Shift();
-  }
-
-  /** One task's account of its work. */
-  final class Shift {
-    private static final int BYTES_BETWEEN_RESTS = 128 << 10;
-    private long since = workers.scheduler().nanos();
-    private int bytes;
-
-    /**
-     * Counts the entry that a scan is at. Now and then it rests, or throws if the build was
-     * stopped.
-     */
-    void passed(Scan scan) {
-      bytes += scan.key().length() + scan.value().length();
-      if (bytes >= BYTES_BETWEEN_RESTS) {
-        rest();
-      }
-    }
-
-    private void rest() {
-      requireWanted();
-      long rest = Math.min(LONGEST_REST_NANOS, pace.restNanos(workers.scheduler().nanos() - since));
-      if (rest > 0) {
-        LockSupport.parkNanos(rest);
-      }
-      since = workers.scheduler().nanos();
-      bytes = 0;
-    }
+    return new Shift(workers.scheduler(), pace, this::requireWanted);
   }
 }

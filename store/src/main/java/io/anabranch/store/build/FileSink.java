@@ -17,11 +17,13 @@ import org.rocksdb.SstFileWriter;
 
 /** Writes entries, which come in order, to SST files. */
 final class FileSink implements Sink, AutoCloseable {
-  private static final long FILE_BYTES = 256 << 20;
+  private static final long FILE_BYTES = 128 << 20;
+  private static final int FOLLOW_BYTES = 64 << 10;
 
   private final Workshop workshop;
   private final String task;
   private final Output output;
+  private final Shift shift;
   private final Window keys = new Window();
   private final Window values = new Window();
   private final Buffer last = new Buffer();
@@ -30,12 +32,15 @@ final class FileSink implements Sink, AutoCloseable {
   private final List<SortedFile> finished = new ArrayList<>();
   private final List<SortedFile.Mark> marks = new ArrayList<>();
   private @Nullable SstFileWriter writer;
+  private @Nullable WriteBehind behind;
+  private int unfollowedBytes;
   private Bytes mark = Bytes.EMPTY;
   private long markBytes;
   private long fileBytes;
   private int lastGroupLength;
 
-  FileSink(Workshop workshop, String task, Output output) {
+  FileSink(Workshop workshop, String task, Output output, Shift shift) {
+    this.shift = shift;
     this.workshop = workshop;
     this.task = task;
     this.output = output;
@@ -60,7 +65,14 @@ final class FileSink implements Sink, AutoCloseable {
       throw Failures.of(e);
     }
     last.clear().put(key.array(), key.from(), key.length());
-    markBytes += key.length() + value.length();
+    int length = key.length() + value.length();
+    shift.worked(length);
+    unfollowedBytes += length;
+    if (unfollowedBytes >= FOLLOW_BYTES) {
+      Objects.requireNonNull(behind).follow();
+      unfollowedBytes = 0;
+    }
+    markBytes += length;
     if (markBytes >= workshop.markBytes()) {
       endMark();
     }
@@ -86,6 +98,7 @@ final class FileSink implements Sink, AutoCloseable {
             .fileWriter(
                 output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES);
     writer.open(workshop.file(name()).toString());
+    behind = new WriteBehind(workshop.file(name()));
     return writer;
   }
 
@@ -107,8 +120,7 @@ final class FileSink implements Sink, AutoCloseable {
     }
     endMark();
     Failures.run(writer::finish);
-    writer.close();
-    writer = null;
+    closeFile();
     finished.add(
         new SortedFile(
             output, name(), lastSpan.set(last).copy(0, lastGroupLength), List.copyOf(marks)));
@@ -116,11 +128,20 @@ final class FileSink implements Sink, AutoCloseable {
     fileBytes = 0;
   }
 
-  @Override
-  public void close() {
+  private void closeFile() {
     if (writer != null) {
       writer.close();
+      writer = null;
     }
+    if (behind != null) {
+      behind.close();
+      behind = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    closeFile();
     keys.close();
     values.close();
   }

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,7 +32,9 @@ final class Job {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
   /** A commit waits for at most one slice. */
-  private static final int KEYS_PER_SLICE = 16;
+  private static final int KEYS_PER_SLICE = 32;
+
+  private static final long NANOS_PER_SLICE = 150_000;
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -81,7 +85,7 @@ final class Job {
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
-      inSlices(from -> ledger.catchUp(build, from, KEYS_PER_SLICE));
+      inSlices((from, goOn) -> ledger.catchUp(build, from, goOn));
     }
     Failpoints.reach("build.caught-up");
     long caughtUp = scheduler.nanos();
@@ -109,7 +113,7 @@ final class Job {
 
   private Build copy() {
     Build placed = onLoop(() -> ledger.place(start));
-    inSlices(from -> ledger.copy(placed, from, KEYS_PER_SLICE));
+    inSlices((from, goOn) -> ledger.copy(placed, from, goOn));
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 
@@ -130,14 +134,20 @@ final class Job {
   }
 
   private interface Slice {
-    @Nullable Bytes runFrom(Bytes key);
+    @Nullable Bytes runFrom(Bytes key, BooleanSupplier goOn);
   }
 
   private void inSlices(Slice slice) {
     for (Optional<Bytes> next = Optional.of(Bytes.EMPTY); next.isPresent(); ) {
       Bytes from = next.get();
-      next = onLoop(() -> Optional.ofNullable(slice.runFrom(from)));
+      next = onLoop(() -> Optional.ofNullable(slice.runFrom(from, allowance())));
     }
+  }
+
+  private BooleanSupplier allowance() {
+    long end = scheduler.nanos() + NANOS_PER_SLICE;
+    AtomicInteger keys = new AtomicInteger();
+    return () -> keys.incrementAndGet() < KEYS_PER_SLICE && scheduler.nanos() - end < 0;
   }
 
   private <T> T onLoop(Supplier<T> task) {

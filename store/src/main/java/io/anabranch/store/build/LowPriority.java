@@ -6,13 +6,18 @@ import java.lang.foreign.ValueLayout;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Makes threads that run only when the processor has little else to do. Java's own priorities do
- * nothing on Linux.
+ * Makes threads that get little of a processor that others want. Java's own priorities do nothing
+ * on Linux.
  */
 public final class LowPriority implements ThreadFactory {
   private static final int PRIO_PROCESS = 0;
   private static final int THIS_THREAD = 0;
-  private static final int NICEST = 19;
+
+  /**
+   * About a tenth of a contended processor. With less, a builder that loses its processor holds up
+   * the garbage collector, and with it every write, for hundreds of milliseconds.
+   */
+  private static final int NICENESS = 10;
 
   private final ThreadFactory threads = Thread.ofPlatform().daemon().name("builder-", 0).factory();
 
@@ -35,7 +40,7 @@ public final class LowPriority implements ThreadFactory {
           .downcallHandle(
               linker.defaultLookup().findOrThrow("setpriority"),
               FunctionDescriptor.of(integer, integer, integer, integer))
-          .invoke(PRIO_PROCESS, THIS_THREAD, NICEST);
+          .invoke(PRIO_PROCESS, THIS_THREAD, NICENESS);
     } catch (Throwable e) {
       throw new IllegalStateException("could not lower the builder's priority", e);
     }

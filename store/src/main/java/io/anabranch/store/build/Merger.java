@@ -88,9 +88,10 @@ final class Merger {
                     name + "." + i,
                     Product.class,
                     () -> {
-                      try (Task task = new Task(workshop, name + "." + i, sortShares);
+                      try (Task task =
+                              new Task(workshop, name + "." + i, sortShares, crew.shift());
                           Scan scan = new MergeScan(workshop, runs, pieces.get(i))) {
-                        return task.run(scan, sink.apply(task), crew.shift());
+                        return task.run(scan, sink.apply(task));
                       }
                     }));
     if (!files.isEmpty()) {

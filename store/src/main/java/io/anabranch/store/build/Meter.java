@@ -17,10 +17,43 @@ final class Meter {
     this.rowsTotal = rowsTotal;
   }
 
-  void add(long moreRows, long moreBytes) {
-    rows.addAndGet(moreRows);
-    bytes.addAndGet(moreBytes);
-    ROWS.increment((double) moreRows);
+  Part part() {
+    return new Part();
+  }
+
+  /**
+   * The share of one range, which is passed on now and then so that threads do not contend for
+   * every row.
+   */
+  final class Part {
+    private static final int ROWS_PER_REPORT = 4096;
+    private long seenRows;
+    private long seenBytes;
+    private long reportedRows;
+    private long reportedBytes;
+
+    Sink counting(Sink sink) {
+      return (key, row) -> {
+        sink.add(key, row);
+        seenBytes += key.length() + row.length();
+        if (++seenRows % ROWS_PER_REPORT == 0) {
+          reach(seenRows, seenBytes);
+        }
+      };
+    }
+
+    /** Reports the whole range, which may have been done before a restart. */
+    void finish(Product product) {
+      reach(product.consumed().count(), product.consumedBytes());
+    }
+
+    private void reach(long totalRows, long totalBytes) {
+      rows.addAndGet(totalRows - reportedRows);
+      bytes.addAndGet(totalBytes - reportedBytes);
+      ROWS.increment((double) (totalRows - reportedRows));
+      reportedRows = totalRows;
+      reportedBytes = totalBytes;
+    }
   }
 
   BuildProgress report(BuildProgress.Phase phase) {

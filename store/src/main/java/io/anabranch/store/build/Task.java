@@ -12,12 +12,14 @@ final class Task implements AutoCloseable {
   private final Workshop workshop;
   private final String name;
   private final int sortBytes;
+  private final Shift shift;
   private final Map<Output, FileSink> files = new LinkedHashMap<>();
   private final Map<Output, Sorter> sorters = new LinkedHashMap<>();
   private final Map<Output, Tally.Counter> counters = new HashMap<>();
 
   /** Makes a task whose sort memory is divided among so many outputs. */
-  Task(Workshop workshop, String name, int shares) {
+  Task(Workshop workshop, String name, int shares, Shift shift) {
+    this.shift = shift;
     this.workshop = workshop;
     this.name = name;
     sortBytes = workshop.sortBytes() / shares;
@@ -39,7 +41,7 @@ final class Task implements AutoCloseable {
 
   /** Returns an output's file, for entries that were counted when they were first made. */
   FileSink file(Output output) {
-    return files.computeIfAbsent(output, _ -> new FileSink(workshop, name, output));
+    return files.computeIfAbsent(output, _ -> new FileSink(workshop, name, output, shift));
   }
 
   private Sink counted(Output output, Sink sink) {
@@ -51,7 +53,7 @@ final class Task implements AutoCloseable {
   }
 
   /** Gives every entry of a scan to a sink, and finishes the files. */
-  Product run(Scan scan, Sink sink, Crew.Shift shift) {
+  Product run(Scan scan, Sink sink) {
     Tally.Counter consumed = new Tally.Counter();
     long bytes = 0;
     while (scan.next()) {
@@ -60,7 +62,7 @@ final class Task implements AutoCloseable {
       consumed.add(key, value);
       bytes += key.length() + value.length();
       sink.add(key, value);
-      shift.passed(scan);
+      shift.worked(key.length() + value.length());
     }
     sorters.values().forEach(Sorter::spill);
     Map<Output, Tally> tallies = new HashMap<>();

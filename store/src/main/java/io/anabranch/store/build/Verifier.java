@@ -71,11 +71,11 @@ final class Verifier {
 
   private Tally read(View view, Piece piece) {
     Tally.Counter counter = new Tally.Counter();
-    Crew.Shift shift = crew.shift();
+    Shift shift = crew.shift();
     try (Scan scan = view.scan(piece.space(), piece.range(), SpaceScan.Order.BULK)) {
       while (scan.next()) {
         counter.add(scan.key(), scan.value());
-        shift.passed(scan);
+        shift.worked(scan.key().length() + scan.value().length());
       }
     }
     return counter.tally();

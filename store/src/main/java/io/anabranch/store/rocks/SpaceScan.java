@@ -18,7 +18,8 @@ public final class SpaceScan implements Scan {
     BULK
   }
 
-  private static final int READ_AHEAD_BYTES = 512 << 10;
+  /** A sync of the Raft log waits behind the reads that the disk already has, so they are small. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
 
   private final Slice lower;
   private final Slice upper;

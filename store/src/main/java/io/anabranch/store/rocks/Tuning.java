@@ -35,7 +35,7 @@ public final class Tuning implements AutoCloseable {
     DBOptions database = own(database());
     filteredFile = own(new Options(database, treeFamily));
     plainFile = own(new Options(database, plain));
-    fileWrites = own(new EnvOptions(database));
+    fileWrites = own(new EnvOptions(database)).setBytesPerSync(0);
   }
 
   private static BlockBasedTableConfig table(Cache cache) {
@@ -74,7 +74,8 @@ public final class Tuning implements AutoCloseable {
         .setAvoidFlushDuringShutdown(true)
         .setDbWriteBufferSize(2 * writeBufferBytes)
         // Writing back in small steps keeps the disk's queue short for the Raft log's syncs.
-        .setWritableFileMaxBufferSize(128 * KIB).setBytesPerSync(128 * KIB)
+        .setWritableFileMaxBufferSize(256 * KIB)
+        .setBytesPerSync(128 * KIB)
         .setStrictBytesPerSync(true)
         .setAvoidUnnecessaryBlockingIO(true)
         .setAllowConcurrentMemtableWrite(false)

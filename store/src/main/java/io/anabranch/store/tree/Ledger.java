@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,10 +102,10 @@ public final class Ledger implements AutoCloseable {
   /**
    * Adds a few source rows to a placed build. Returns the key to go on from, or null at the end.
    */
-  public @Nullable Bytes copy(Build build, Bytes from, int rows) {
+  public @Nullable Bytes copy(Build build, Bytes from, BooleanSupplier goOn) {
     try (View view = rocks.view();
         Scan scan = build.input().scan(view, new KeyRange(from, null), SpaceScan.Order.FORWARD)) {
-      return slice(scan, rows, (key, row) -> followers.of(build).follow(writer, key, null, row));
+      return slice(scan, goOn, (key, row) -> followers.of(build).follow(writer, key, null, row));
     }
   }
 
@@ -122,13 +123,13 @@ public final class Ledger implements AutoCloseable {
    * Brings a few pending keys of a loaded build up to date. Returns the key to go on from, or null
    * at the end.
    */
-  public @Nullable Bytes catchUp(Build build, Bytes from, int keys) {
+  public @Nullable Bytes catchUp(Build build, Bytes from, BooleanSupplier goOn) {
     Frozen input = build.input();
     try (View view = rocks.view();
         Scan scan = view.scan(input.images(), new KeyRange(from, null), SpaceScan.Order.FORWARD)) {
       return slice(
           scan,
-          keys,
+          goOn,
           (key, image) -> {
             followers
                 .of(build)
@@ -138,11 +139,15 @@ public final class Ledger implements AutoCloseable {
     }
   }
 
-  private @Nullable Bytes slice(Scan scan, int limit, BiConsumer<Bytes, Bytes> action) {
+  private @Nullable Bytes slice(Scan scan, BooleanSupplier goOn, BiConsumer<Bytes, Bytes> action) {
     Step step = begin();
     boolean more = scan.next();
-    for (int done = 0; more && done < limit; done++, more = scan.next()) {
+    while (more) {
       action.accept(scan.key().copy(), scan.value().copy());
+      more = scan.next();
+      if (!goOn.getAsBoolean()) {
+        break;
+      }
     }
     step.commit();
     return more ? scan.key().copy() : null;
