@@ -41,6 +41,14 @@ final class Connection {
   private volatile @Nullable Login login;
   private volatile @Nullable SqlException dismissal;
 
+  /**
+   * Whether the client is between transactions, with nothing under way that an ending would cut
+   * off.
+   */
+  private boolean idle;
+
+  private @Nullable SqlException dismissalWhenIdle;
+
   Connection(Listener listener, Socket socket, int id, int secret) throws IOException {
     this.listener = listener;
     this.socket = socket;
@@ -88,6 +96,23 @@ final class Connection {
     if (current != null && offeredSecret == secret) {
       current.session().cancellation().request();
     }
+  }
+
+  /** Ends the connection as soon as that loses nothing. */
+  synchronized void dismissWhenIdle(SqlException reason) {
+    dismissalWhenIdle = reason;
+    if (idle) {
+      dismiss(reason);
+    }
+  }
+
+  /** Notes what the client is doing, and returns whether the connection may go on. */
+  private synchronized boolean proceed(boolean nowIdle) {
+    idle = nowIdle;
+    if (idle && dismissalWhenIdle != null) {
+      dismissal = dismissalWhenIdle;
+    }
+    return dismissal == null;
   }
 
   void dismissUnlessAmong(SqlUsers users) {
@@ -195,7 +220,11 @@ final class Connection {
         new Conversation(session, listener.statements, input, output)) {
       conversation.ready();
       Duration applied = Duration.ZERO;
-      while (conversation.answer(input.next()) && dismissal == null) {
+      while (proceed(conversation.isIdle())) {
+        Message message = input.next();
+        if (!proceed(false) || !conversation.answer(message)) {
+          break;
+        }
         Duration idleLimit =
             session.work().status() == Work.Status.IDLE
                 ? Duration.ZERO

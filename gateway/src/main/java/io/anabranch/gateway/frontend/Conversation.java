@@ -20,7 +20,6 @@ import io.anabranch.sql.syntax.Parsed;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +42,7 @@ final class Conversation implements AutoCloseable {
   private final PortalRunner runner;
   private @Nullable Settings reported;
   private boolean skippingToSync;
+  private boolean inBatch;
 
   /**
    * A portal whose description waits for the Execute that follows it, which finds the newest schema
@@ -65,6 +65,7 @@ final class Conversation implements AutoCloseable {
     if (type == 'X') {
       return false;
     }
+    inBatch = true;
     if (skippingToSync && type != 'S') {
       return true;
     }
@@ -87,7 +88,12 @@ final class Conversation implements AutoCloseable {
     return true;
   }
 
+  boolean isIdle() {
+    return !inBatch && work.status() == Work.Status.IDLE;
+  }
+
   void ready() {
+    inBatch = false;
     Settings settings = session.settings();
     if (!settings.equals(reported)) {
       for (Setting setting : Setting.values()) {
@@ -187,9 +193,11 @@ final class Conversation implements AutoCloseable {
     if (shared == null) {
       return List.of();
     }
-    return shared.isPlanned()
+    return runner.canPlan(shared)
         ? shared.plan(session).parameterTypes()
-        : Collections.nCopies(shared.parameterCount(), Type.TEXT);
+        : shared.declaredTypes().stream()
+            .map(type -> Objects.requireNonNullElse(type, Type.TEXT))
+            .toList();
   }
 
   private void bind(Message message) {
@@ -251,7 +259,7 @@ final class Conversation implements AutoCloseable {
   }
 
   private void refreshFor(@Nullable SharedStatement shared) {
-    if (shared != null && shared.isPlanned() && shared.plan(session).usesTables()) {
+    if (shared != null && runner.canPlan(shared) && shared.plan(session).usesTables()) {
       session.database().refreshSchema();
     }
   }

@@ -33,7 +33,8 @@ public final class Listener implements AutoCloseable {
   private static final int SPARE_SOCKETS = 256;
 
   private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
-  private static final Duration ACCEPT_PAUSE = Duration.ofMillis(100);
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
 
   final Services services;
   final @Nullable SSLContext tls;
@@ -71,6 +72,7 @@ public final class Listener implements AutoCloseable {
     return users.isLoaded();
   }
 
+  /** Stops accepting, and waits a while for open transactions to end. */
   @Override
   public void close() {
     try {
@@ -78,13 +80,15 @@ public final class Listener implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    connections
-        .values()
-        .forEach(connection ->
-            connection.dismiss(
-                new SqlException(
-                    SqlState.ADMIN_SHUTDOWN,
-                    "terminating connection because the gateway is stopping")));
+    var reason =
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection because the gateway is stopping");
+    long deadline = services.scheduler().nanos() + DRAIN_TIME.toNanos();
+    while (!connections.isEmpty() && services.scheduler().nanos() - deadline < 0) {
+      connections.values().forEach(connection -> connection.dismissWhenIdle(reason));
+      services.scheduler().sleep(PAUSE);
+    }
+    connections.values().forEach(connection -> connection.dismiss(reason));
   }
 
   void cancel(int id, int secret) {
@@ -117,7 +121,7 @@ public final class Listener implements AutoCloseable {
       } catch (IOException e) {
         if (!server.isClosed()) {
           LOG.warn("Cannot accept a SQL connection: {}", e.toString());
-          services.scheduler().sleep(ACCEPT_PAUSE);
+          services.scheduler().sleep(PAUSE);
         }
       }
     }
@@ -145,7 +149,7 @@ public final class Listener implements AutoCloseable {
       } catch (SqlException e) {
         LOG.debug("Cannot read the list of users", e);
       }
-      services.scheduler().sleep(users.isLoaded() ? USER_CHECK_GAP : ACCEPT_PAUSE);
+      services.scheduler().sleep(users.isLoaded() ? USER_CHECK_GAP : PAUSE);
     }
   }
 

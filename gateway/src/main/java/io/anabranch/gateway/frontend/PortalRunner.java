@@ -20,6 +20,7 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
+import io.anabranch.sql.syntax.Write;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
@@ -111,9 +112,14 @@ final class PortalRunner {
     }
   }
 
+  /** Returns whether the statement has a plan that can be made now. */
+  boolean canPlan(SharedStatement statement) {
+    return statement.isPlanned() && PortalSeed.rowCount(statement, session).isEmpty();
+  }
+
   /** Returns whether the statement gives rows, which no schema can change. */
   boolean givesRows(SharedStatement statement) {
-    return statement.isPlanned()
+    return canPlan(statement)
         && !(statement.statement() instanceof Copy)
         && statement.plan(session).columns() != null;
   }
@@ -146,6 +152,8 @@ final class PortalRunner {
       case Copy.In copy -> copyIn(copy);
       case Copy.TableOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
       case Copy.QueryOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
+      case Write.Insert insert when !canPlan(statement) ->
+          seed(new PortalSeed(session, portal, statement, insert));
       case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
       case SessionStatement command when !statement.isPlanned() ->
           new Portal.Started(Outcome.done(commands.run(command)), null);
@@ -160,6 +168,16 @@ final class PortalRunner {
     }
     work.addDdl(parsed, alone);
     return new Portal.Started(Outcome.done(ddl.tag()), null);
+  }
+
+  private Portal.Started seed(PortalSeed seed) {
+    work.addSeed(seed);
+    return new Portal.Started(
+        new Outcome(
+            "INSERT 0",
+            PortalSeed.rowCount(seed.statement(), session).orElseThrow(),
+            RowSource.EMPTY),
+        null);
   }
 
   private Portal.Started copyIn(Copy.In copy) {

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.copy.CopyOut;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.plan.Planner;
@@ -40,8 +41,8 @@ final class SharedStatement {
     return parsed.statement();
   }
 
-  int parameterCount() {
-    return declaredTypes.size();
+  List<@Nullable Type> declaredTypes() {
+    return declaredTypes;
   }
 
   /**
@@ -69,6 +70,9 @@ final class SharedStatement {
     try {
       return planOn(cached, session);
     } catch (SqlException e) {
+      if (e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN) {
+        session.work().requireNoDdl();
+      }
       Schema newest = session.database().refreshSchema();
       if (newest.version() == cached.version()) {
         throw e;

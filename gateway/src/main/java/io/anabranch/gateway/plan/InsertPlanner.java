@@ -36,21 +36,25 @@ final class InsertPlanner {
   private final List<Column> targets;
   private final List<Expr> defaults;
 
-  InsertPlanner(Planning planning, Write.Insert insert) {
+  InsertPlanner(
+      Planning planning, Write.Insert insert, java.util.function.Function<Column, Expr> defaultOf) {
     this.planning = planning;
     this.insert = insert;
     this.table = planning.table(insert.table().name());
     this.targets = Defaults.columns(table, insert.columns());
-    this.defaults =
-        table.columns().stream().map(column -> Defaults.of(column, planning.slots)).toList();
+    this.defaults = table.columns().stream().map(defaultOf).toList();
+  }
+
+  /** Plans the whole rows to insert, with NULL in their generated columns. */
+  Relation rows() {
+    return switch (insert.rows()) {
+      case Write.Values values -> values(values.rows());
+      case Write.Selected selected -> selected(selected.query());
+    };
   }
 
   WritePlan plan() {
-    Relation rows =
-        switch (insert.rows()) {
-          case Write.Values values -> values(values.rows());
-          case Write.Selected selected -> selected(selected.query());
-        };
+    Relation rows = rows();
     Names names = WritePlanner.scope(planning, table, insert.table());
     Outputs returning = new Outputs(insert.returning(), names, names.binder(), List.of());
     Conflicts conflicts = Conflicts.plan(planning, table, insert);

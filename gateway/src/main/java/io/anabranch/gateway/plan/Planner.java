@@ -2,10 +2,13 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.Setting;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -16,6 +19,7 @@ import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,30 @@ public final class Planner {
           throw SqlException.unsupported(
               "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
     };
+  }
+
+  /**
+   * Plans a query of the rows that an INSERT would send to the shards, with identity values from
+   * the given source.
+   */
+  public static Planned planRowsOf(
+      Write.Insert insert,
+      List<@Nullable Type> declaredParameters,
+      Schema schema,
+      int shardCount,
+      ToLongFunction<Column> identities) {
+    Planning planning = new Planning(schema, shardCount, declaredParameters);
+    Relation rows =
+        new InsertPlanner(
+                planning,
+                insert,
+                column ->
+                    column.identity() == null
+                        ? Defaults.of(column, planning.slots)
+                        : planning.slots.computed(
+                            column.type(), _ -> identities.applyAsLong(column)))
+            .rows();
+    return reading(planning, "SELECT", Outcome.ROWS_SENT, new QueryPlan(List.of(), rows));
   }
 
   /** Returns the user's table with this name, or fails as PostgreSQL does. */
@@ -83,7 +111,8 @@ public final class Planner {
 
   private static WritePlan write(Planning planning, Write write) {
     return switch (write) {
-      case Write.Insert insert -> new InsertPlanner(planning, insert).plan();
+      case Write.Insert insert ->
+          new InsertPlanner(planning, insert, column -> Defaults.of(column, planning.slots)).plan();
       case Write.Update update -> WritePlanner.update(planning, update);
       case Write.Delete delete -> WritePlanner.delete(planning, delete);
       case Write.Truncate truncate -> WritePlanner.truncate(planning, truncate);

@@ -66,7 +66,14 @@ final class SetFunctions {
       case String function when function.equals("_pg_expandarray") && count == 1 ->
           expand(call, name, binder);
       case "pg_get_keywords" ->
-          new QueryPlan(List.of(new ResultColumn("word", Type.TEXT)), _ -> RowSource.EMPTY);
+          new QueryPlan(
+              List.of(new ResultColumn("word", Type.TEXT)),
+              _ ->
+                  RowSource.of(
+                      io.anabranch.sql.parse.Names.reserved().stream()
+                          .sorted()
+                          .map(List::<Object>of)
+                          .toList()));
       case "unnest" -> throw SqlException.unsupported("unnest");
       default -> {
         if (returnsRows(call)) {

@@ -34,6 +34,8 @@ public final class Databases {
 
   /** Returns the databases that this gateway serves. */
   public List<String> names() {
-    return servesBranches ? List.of() : List.of(PRODUCTION);
+    return servesBranches
+        ? cluster.askAny(new BranchRequests.ListNames()).names()
+        : List.of(PRODUCTION);
   }
 }

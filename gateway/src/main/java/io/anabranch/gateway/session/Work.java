@@ -9,16 +9,13 @@ import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Plan;
-import io.anabranch.sql.edit.EditContext;
-import io.anabranch.sql.edit.SchemaEditor;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
-import java.time.Instant;
+import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Outside a transaction block, work ends with the query string or at Sync. BEGIN opens a block,
  * which an error leaves FAILED until it is rolled back, whole or to a savepoint.
  *
- * <p>DDL is only collected, and goes to the catalog at commit as one schema switch. A switch and a
- * commit of rows are two separate atomic steps, so one transaction may hold either, but not both.
+ * <p>A schema switch and a commit of rows are two separate atomic steps, so one transaction may
+ * hold either but not both, save for the first rows of a new table: see {@link PendingDdl}.
  */
 public final class Work {
   /** Where the session stands, with the letter that ReadyForQuery gives for it. */
@@ -49,7 +46,12 @@ public final class Work {
   }
 
   private record Savepoint(
-      String name, int mark, int ddlCount, boolean wroteRows, Settings current, Settings lasting) {}
+      String name,
+      int mark,
+      PendingDdl.Mark ddl,
+      boolean wroteRows,
+      Settings current,
+      Settings lasting) {}
 
   private static final int NO_MARK = -1;
 
@@ -57,7 +59,7 @@ public final class Work {
   private final io.anabranch.protocol.client.Session shards;
   private final Settings initial;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final List<Parsed> ddl = new ArrayList<>();
+  private final PendingDdl ddl;
   private Status status = Status.IDLE;
   private @Nullable Transaction transaction;
   private @Nullable Environment environment;
@@ -71,6 +73,7 @@ public final class Work {
 
   Work(Session session, io.anabranch.protocol.client.Session shards, Settings initial) {
     this.session = session;
+    this.ddl = new PendingDdl(session);
     this.shards = shards;
     this.initial = initial;
     this.committed = initial;
@@ -170,35 +173,40 @@ public final class Work {
   /** Refuses a statement on a table while DDL is waiting, whose effect it could not see. */
   public void requireNoDdl() {
     if (!ddl.isEmpty()) {
-      throw mixed("reading or writing a table after DDL in the same transaction");
+      throw PendingDdl.mixed("reading or writing a table after DDL in the same transaction");
     }
   }
 
+  /** Applies DDL that is alone in its transaction, and collects any other. */
   public void addDdl(Parsed statement, boolean alone) {
     requireWritable(((Ddl) statement.statement()).tag());
     if (wroteRows) {
-      throw mixed("DDL after writing rows in the same transaction");
+      throw PendingDdl.mixed("DDL after writing rows in the same transaction");
     }
-    ddl.add(statement);
-    if (alone && ddl.size() == 1) {
-      applyDdl().forEach(session::notice);
-    } else {
-      SchemaEditor.checkSoFar(session.database().refreshSchema(), pendingDdl())
+    if (alone) {
+      session
+          .services()
+          .schemaChanges()
+          .apply(session, List.of(statement.text()))
           .forEach(session::notice);
+    } else {
+      ddl.add(statement);
     }
+  }
+
+  /** Returns whether the table will only exist once this transaction commits. */
+  public boolean creates(RelationName table) {
+    return !ddl.isEmpty() && ddl.creates(table);
+  }
+
+  public void addSeed(Seed seed) {
+    requireWritable("INSERT");
+    ddl.add(seed);
   }
 
   /** Returns the newest schema, as this transaction's DDL will leave it. */
   public Schema visibleSchema() {
-    Schema schema = session.database().refreshSchema();
-    if (ddl.isEmpty()) {
-      return schema;
-    }
-    var unissuedIds = new AtomicLong(Integer.MAX_VALUE / 8);
-    return SchemaEditor.apply(
-            schema, pendingDdl(), new EditContext(unissuedIds::incrementAndGet, Instant.EPOCH, 0))
-        .change()
-        .applyTo(schema);
+    return ddl.preview();
   }
 
   public void begin() {
@@ -208,7 +216,7 @@ public final class Work {
   public void commit() {
     try {
       if (!ddl.isEmpty()) {
-        applyDdl();
+        ddl.commit();
       }
       boolean timed = wroteRows && transaction != null;
       long startNanos = timed ? session.services().scheduler().nanos() : 0;
@@ -249,7 +257,7 @@ public final class Work {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction may hold at most " + Limits.NAMED_OBJECTS + " savepoints");
     }
-    savepoints.add(new Savepoint(name, mark(), ddl.size(), wroteRows, current, lasting));
+    savepoints.add(new Savepoint(name, mark(), ddl.mark(), wroteRows, current, lasting));
   }
 
   public void release(String name) {
@@ -262,7 +270,7 @@ public final class Work {
     savepoints.subList(find(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     undoTo(savepoint.mark());
-    ddl.subList(savepoint.ddlCount(), ddl.size()).clear();
+    ddl.undoTo(savepoint.ddl());
     wroteRows = savepoint.wroteRows();
     current = savepoint.current();
     lasting = savepoint.lasting();
@@ -286,16 +294,6 @@ public final class Work {
     }
   }
 
-  private List<String> applyDdl() {
-    List<String> texts = ddl.stream().map(Parsed::text).toList();
-    ddl.clear();
-    return session.services().schemaChanges().apply(session, texts);
-  }
-
-  private List<Ddl> pendingDdl() {
-    return ddl.stream().map(parsed -> (Ddl) parsed.statement()).toList();
-  }
-
   private int find(String name) {
     int index = savepoints.stream().map(Savepoint::name).toList().lastIndexOf(name);
     if (index < 0) {
@@ -310,13 +308,5 @@ public final class Work {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
     }
-  }
-
-  private static SqlException mixed(String construct) {
-    return new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        construct + " is not supported",
-        null,
-        "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
   }
 }

@@ -1,0 +1,61 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.plan.Planner;
+import io.anabranch.gateway.session.Seed;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.sql.syntax.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** A portal's INSERT, kept until its table exists. */
+record PortalSeed(Session session, Portal portal, SharedStatement statement, Write.Insert parsed)
+    implements Seed {
+  /**
+   * Returns how many rows a statement would put in a table that the transaction creates, if that is
+   * all that it does.
+   */
+  static java.util.OptionalInt rowCount(SharedStatement statement, Session session) {
+    return statement.statement() instanceof Write.Insert insert
+            && insert.rows() instanceof Write.Values values
+            && insert.onConflict() == null
+            && insert.returning().isEmpty()
+            && session.work().creates(insert.table().name())
+        ? java.util.OptionalInt.of(values.rows().size())
+        : java.util.OptionalInt.empty();
+  }
+
+  @Override
+  public String table() {
+    return parsed.table().name().name();
+  }
+
+  @Override
+  public List<List<Object>> rows(Schema schema, ToLongFunction<Column> identities) {
+    Planned plan =
+        Planner.planRowsOf(
+            parsed,
+            statement.declaredTypes(),
+            schema,
+            session.services().cluster().shardCount(),
+            identities);
+    if (plan.usesTables()) {
+      session.work().requireNoDdl();
+    }
+    try (Execution execution =
+        new Execution(session, plan.slots(), portal.parameters(plan.parameterTypes(), session))) {
+      List<List<Object>> rows = new ArrayList<>();
+      plan.command().run(execution).rows().drain(rows::add);
+      return rows;
+    }
+  }
+
+  @Override
+  public void insert() {
+    new PlanRunner(session).start(portal, statement, false).outcome().rows().close();
+  }
+}

@@ -1,0 +1,133 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.TableAction;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The DDL of an open transaction, which goes to the catalog at commit as one schema switch, and the
+ * rows that it puts in its new tables.
+ *
+ * <p>Those rows can only be written after the switch. They are checked against every constraint
+ * before it, so that bad data leaves nothing behind.
+ */
+final class PendingDdl {
+  /** How much has been collected. */
+  record Mark(int statements, int seeds) {}
+
+  /** Ids for a schema that is only looked at, far above any that the catalog issues. */
+  private static final long UNISSUED_IDS = 1 << 30;
+
+  private final Session session;
+  private final List<Parsed> statements = new ArrayList<>();
+  private final List<Seed> seeds = new ArrayList<>();
+
+  PendingDdl(Session session) {
+    this.session = session;
+  }
+
+  boolean isEmpty() {
+    return statements.isEmpty();
+  }
+
+  Mark mark() {
+    return new Mark(statements.size(), seeds.size());
+  }
+
+  void undoTo(Mark mark) {
+    statements.subList(mark.statements(), statements.size()).clear();
+    seeds.subList(mark.seeds(), seeds.size()).clear();
+  }
+
+  void clear() {
+    statements.clear();
+    seeds.clear();
+  }
+
+  /** Adds a statement, and fails at once if it does not fit the schema. */
+  void add(Parsed statement) {
+    boolean keepsRows =
+        switch (statement.statement()) {
+          case Ddl.CreateTable _, Ddl.CreateIndex _ -> true;
+          case Ddl.AlterTable alter ->
+              alter.actions().stream().allMatch(TableAction.AddConstraint.class::isInstance);
+          default -> false;
+        };
+    if (!seeds.isEmpty() && !keepsRows) {
+      throw mixed("DDL after writing rows in the same transaction");
+    }
+    statements.add(statement);
+    SchemaEditor.checkSoFar(session.database().refreshSchema(), parsed()).forEach(session::notice);
+  }
+
+  void add(Seed seed) {
+    seeds.add(seed);
+  }
+
+  boolean creates(RelationName table) {
+    return table.isPublic()
+        && parsed().stream()
+            .anyMatch(statement ->
+                statement instanceof Ddl.CreateTable create
+                    && create.name().name().equals(table.name()))
+        && session.database().schema().findTable(table.name()).isEmpty();
+  }
+
+  /** Returns the newest schema, as this DDL will leave it. */
+  Schema preview() {
+    Schema schema = session.database().refreshSchema();
+    if (isEmpty()) {
+      return schema;
+    }
+    var context =
+        new EditContext(
+            new AtomicLong(UNISSUED_IDS)::incrementAndGet,
+            Instant.ofEpochMilli(session.services().scheduler().epochMillis()),
+            0,
+            session.settings().get(Setting.TIME_ZONE));
+    return SchemaEditor.apply(schema, parsed(), context).change().applyTo(schema);
+  }
+
+  /** Applies the DDL, and then commits the rows. */
+  void commit() {
+    List<String> texts = statements.stream().map(Parsed::text).toList();
+    List<Seed> waiting = List.copyOf(seeds);
+    if (!waiting.isEmpty()) {
+      SeedCheck.run(preview(), waiting);
+    }
+    clear();
+    session.services().schemaChanges().apply(session, texts);
+    try {
+      waiting.forEach(Seed::insert);
+      session.work().commitRows();
+    } catch (SqlException e) {
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the schema was changed, but the rows of its new tables may not have been inserted",
+          e.getMessage(),
+          null);
+    }
+  }
+
+  static SqlException mixed(String construct) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        construct + " is not supported",
+        null,
+        "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
+  }
+
+  private List<Ddl> parsed() {
+    return statements.stream().map(parsed -> (Ddl) parsed.statement()).toList();
+  }
+}

@@ -1,0 +1,204 @@
+package io.anabranch.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.Wire;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.control.ScramVerifier;
+import io.anabranch.protocol.control.SqlUsers;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Connects to a gateway that requires TLS, whose one shard is a fake and whose catalog is down. */
+class LoginTest {
+  private static final AtomicReference<ShardRequests.Notice> NOTICE =
+      new AtomicReference<>(ShardRequests.Notice.NONE);
+  private static final String STORE_PASSWORD = "only a test";
+  private static Gateway gateway;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws Exception {
+    var scheduler = new SystemScheduler();
+    var network = new MemoryNetwork(scheduler);
+    List<List<NodeId>> shards = List.of(List.of(new NodeId("shard")));
+    Transport shard = network.join(new NodeId("shard"), NodeKind.PRODUCTION_SHARD);
+    shard.serve(
+        0,
+        ShardRequests.Locate.class,
+        NodeKind.ANY,
+        (_, _) -> CompletableFuture.completedFuture(new ShardRequests.Standing(true, 1)));
+    shard.serve(
+        0,
+        ShardRequests.ReadNotice.class,
+        NodeKind.ANY,
+        (_, _) -> CompletableFuture.completedFuture(NOTICE.get()));
+    shard.serve(
+        0,
+        ShardRequests.ReadSchema.class,
+        NodeKind.ANY,
+        (_, _) -> CompletableFuture.completedFuture(Schema.EMPTY));
+    var settings =
+        new Gateway.Settings(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            selfSigned(folder),
+            false,
+            folder);
+    gateway =
+        Gateway.start(
+            settings,
+            new Topology(shards, shards, List.of(new NodeId("catalog"))),
+            network.join(new NodeId("gateway"), NodeKind.PRODUCTION_GATEWAY),
+            scheduler);
+  }
+
+  @AfterAll
+  static void stop() {
+    gateway.close();
+  }
+
+  @BeforeEach
+  void allowAda() {
+    allow("ada");
+  }
+
+  @Test
+  void theRightPasswordOverTlsGetsIn() throws SQLException {
+    try (Connection connection =
+            connect(
+                "production?sslmode=require&options=-c%20statement_timeout%3D5s", "ada", "secret");
+        var result =
+            connection
+                .createStatement()
+                .executeQuery("SELECT current_user || current_setting('statement_timeout')")) {
+      assertThat(result.next()).isTrue();
+      assertThat(result.getString(1)).isEqualTo("ada5s");
+    }
+  }
+
+  @Test
+  void everyoneElseIsTurnedAway() {
+    assertRefused(
+        "28000", "requires TLS", () -> connect("production?sslmode=disable", "ada", "secret"));
+    assertRefused(
+        "28P01",
+        "authentication failed",
+        () -> connect("production?sslmode=require", "ada", "wrong"));
+    assertRefused(
+        "28P01",
+        "authentication failed",
+        () -> connect("production?sslmode=require", "nobody", "secret"));
+    assertRefused(
+        "3D000",
+        "serves production",
+        () -> connect("some-branch?sslmode=require", "ada", "secret"));
+  }
+
+  @Test
+  void aRemovedUserLosesARunningSession() throws SQLException {
+    try (Connection connection = connect("production", "ada", "secret")) {
+      allow("grace");
+      assertRefused(
+          "57014", "canceling", () -> connection.createStatement().execute("SELECT pg_sleep(50)"));
+      assertThat(connection.isValid(10)).isFalse();
+    }
+  }
+
+  @Test
+  void anIdleTransactionEndsAtItsTimeout() throws Exception {
+    try (Connection connection = connect("production", "ada", "secret")) {
+      connection.createStatement().execute("SET idle_in_transaction_session_timeout = 50; BEGIN");
+      Thread.sleep(Duration.ofSeconds(1));
+      assertRefused(
+          "25P03", "idle-in-transaction", () -> connection.createStatement().execute("COMMIT"));
+    }
+  }
+
+  @Test
+  void aHugeFirstPacketIsRefusedUnread() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port())) {
+      new DataOutputStream(socket.getOutputStream())
+          .write(ByteBuffer.allocate(4).putInt(Integer.MAX_VALUE).array());
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .contains("54000");
+    }
+  }
+
+  private static void allow(String name) {
+    long version = NOTICE.get().version() + 1;
+    var users =
+        new SqlUsers(
+            version,
+            List.of(
+                new SqlUsers.SqlUser(name, false, ScramVerifier.of("secret", Bytes.utf8("salt")))));
+    NOTICE.set(new ShardRequests.Notice(version, Wire.encode(SqlUsers.class, users)));
+  }
+
+  private static Connection connect(String database, String user, String password)
+      throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + gateway.port() + "/" + database, user, password);
+  }
+
+  private static void assertRefused(String state, String words, ThrowingCallable call) {
+    assertThatExceptionOfType(SQLException.class)
+        .isThrownBy(call)
+        .withMessageContaining(words)
+        .extracting(SQLException::getSQLState)
+        .isEqualTo(state);
+  }
+
+  private static SSLContext selfSigned(Path folder) throws Exception {
+    Path store = folder.resolve("keys.p12");
+    new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+            "-genkeypair",
+            "-keyalg",
+            "EC",
+            "-dname",
+            "CN=localhost",
+            "-keystore",
+            store.toString(),
+            "-storepass",
+            STORE_PASSWORD)
+        .start()
+        .waitFor();
+    var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    keys.init(
+        KeyStore.getInstance(store.toFile(), STORE_PASSWORD.toCharArray()),
+        STORE_PASSWORD.toCharArray());
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keys.getKeyManagers(), null, null);
+    return context;
+  }
+}

@@ -1,0 +1,328 @@
+package io.anabranch.system.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.flywaydb.core.Flyway;
+import org.flywaydb.core.api.configuration.FluentConfiguration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Uses a cluster through the real psql, pgbench, JDBC driver, node-postgres and Flyway. */
+class ClientToolsTest {
+  private static TestCluster cluster;
+  private static URI production;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(3, 1);
+    production = cluster.url(TestCluster.PRODUCTION);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void psqlListsDatabasesAndCopiesFiles(@TempDir Path folder) throws Exception {
+    Path in = Files.writeString(folder.resolve("in.csv"), "k,v\r\n1,\"a,b\"\r\n2,\r\n");
+    Path out = folder.resolve("out.csv");
+    String output =
+        Program.psql(
+                production,
+                "-c",
+                "CREATE TABLE files (k int PRIMARY KEY, v text)",
+                "-c",
+                "\\copy files FROM '" + in + "' CSV HEADER",
+                "-c",
+                "\\copy (SELECT * FROM files ORDER BY k) TO '" + out + "' CSV",
+                "-c",
+                "\\l")
+            .succeeded();
+    assertThat(out).hasContent("1,\"a,b\"\n2,\n");
+    assertThat(output).contains("COPY 2", " production ");
+    cluster.ok("branch", "create", "listed");
+    assertThat(Program.psql(cluster.url("listed"), "-c", "\\l", "-c", "\\dt").succeeded())
+        .contains(" listed ", " files ");
+  }
+
+  @Test
+  void controlCEndsAWaitForALock() throws Exception {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE locked (k int PRIMARY KEY, v int)",
+        "INSERT INTO locked VALUES (1, 0)");
+    try (Connection holder = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(holder, "BEGIN", "SELECT * FROM locked FOR UPDATE");
+      Program psql =
+          Program.psql(
+              production, "-c", "SELECT 'connected'", "-c", "UPDATE locked SET v = 1 WHERE k = 1");
+      await().until(() -> psql.outputSoFar().contains("connected"));
+      // A cancel that overtakes its statement is ignored, so press again as a user would.
+      await()
+          .pollInterval(Duration.ofMillis(500))
+          .until(() -> {
+            if (psql.process().isAlive()) {
+              new ProcessBuilder("sh", "-c", "kill -INT " + psql.process().pid()).start().waitFor();
+            }
+            return !psql.process().isAlive();
+          });
+      assertThat(psql.await().output()).contains("canceling statement due to user request");
+    }
+    assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT v FROM locked FOR UPDATE"))
+        .containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended", "prepared"})
+  void pgbenchTransfersConserveMoney(String mode, @TempDir Path folder) throws Exception {
+    String table = "accounts_" + mode;
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE " + table + " (id int PRIMARY KEY, balance bigint, moves int)",
+        "INSERT INTO " + table + " SELECT g, 0, 0 FROM generate_series(1, 40) g");
+    Files.writeString(
+        folder.resolve("transfer.sql"),
+        """
+        \\set source random(1, 20)
+        \\set target random(21, 40)
+        BEGIN;
+        UPDATE accounts SET balance = balance - 7, moves = moves + 1 WHERE id = :source;
+        UPDATE accounts SET balance = balance + 7 WHERE id = :target;
+        END;
+        """
+            .replace("accounts", table));
+    Program.start(
+            production,
+            folder,
+            Postgres.program("pgbench"),
+            "-n",
+            "-M",
+            mode,
+            "-c",
+            "4",
+            "-t",
+            "50",
+            "-f",
+            "transfer.sql")
+        .succeeded();
+    assertThat(
+            cluster.query(TestCluster.PRODUCTION, "SELECT sum(balance), sum(moves) FROM " + table))
+        .containsExactly("0|200");
+  }
+
+  @Test
+  void nodePostgresWorks(@TempDir Path folder) throws Exception {
+    for (String file : List.of("package.json", "client.js")) {
+      Files.copy(Program.RESOURCES.resolve("node").resolve(file), folder.resolve(file));
+    }
+    Program.start(
+            production,
+            folder,
+            "npm",
+            "install",
+            "--ignore-scripts",
+            "--prefer-offline",
+            "--no-audit")
+        .succeeded();
+    assertThat(Program.start(production, folder, "node", "client.js").succeeded()).contains("done");
+  }
+
+  @Test
+  void jdbcReadsMetadata() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE meta (k bigint, id serial, label varchar(9) NOT NULL, PRIMARY KEY (id, k))",
+          "CREATE INDEX meta_label ON meta (label DESC)");
+      var metadata = connection.getMetaData();
+      assertThat(
+              Sql.rows(
+                  metadata.getTables(null, "public", "met_", new String[] {"TABLE"}), "TABLE_NAME"))
+          .containsExactly("meta");
+      assertThat(
+              Sql.rows(
+                  metadata.getColumns(null, null, "meta", "%"),
+                  "COLUMN_NAME",
+                  "TYPE_NAME",
+                  "COLUMN_SIZE",
+                  "ORDINAL_POSITION"))
+          .containsExactly("k|int8|19|1", "id|serial|10|2", "label|varchar|9|3");
+      assertThat(Sql.rows(metadata.getPrimaryKeys(null, null, "meta"), "COLUMN_NAME", "KEY_SEQ"))
+          .containsExactly("id|1", "k|2");
+      assertThat(
+              Sql.rows(
+                  metadata.getIndexInfo(null, null, "meta", false, false),
+                  "INDEX_NAME",
+                  "COLUMN_NAME",
+                  "ASC_OR_DESC"))
+          .containsExactly("meta_pkey|id|A", "meta_pkey|k|A", "meta_label|label|D");
+      assertThat(Sql.rows(metadata.getImportedKeys(null, null, "meta"))).isEmpty();
+      assertThat(Sql.rows(metadata.getSchemas(), "TABLE_SCHEM")).contains("public");
+      assertThat(Sql.rows(metadata.getCatalogs())).containsExactly("production");
+      assertThat(Sql.rows(metadata.getTypeInfo(), "TYPE_NAME")).contains("int8", "jsonb");
+      assertThat(metadata.getSQLKeywords()).contains("returning");
+      assertThat(metadata.getMaxColumnNameLength()).isEqualTo(63);
+      assertThat(connection.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+      try (var select = connection.prepareStatement("SELECT * FROM meta")) {
+        assertThat(select.getMetaData().getTableName(2)).isEqualTo("meta");
+        assertThat(select.getMetaData().isAutoIncrement(2)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aJdbcBatchIsAtomicAndReturnsItsKeys() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE batch (id serial PRIMARY KEY, n numeric CHECK (n < 20), u uuid)");
+      String sql = "INSERT INTO batch (n, u) VALUES (?, ?)";
+      try (var insert =
+          batchOfTen(connection.prepareStatement(sql, Statement.RETURN_GENERATED_KEYS), 1)) {
+        assertThat(insert.executeBatch()).hasSize(10).containsOnly(1);
+        assertThat(Sql.rows(insert.getGeneratedKeys(), "id", "n"))
+            .startsWith("1|1", "2|2")
+            .endsWith("10|10");
+      }
+      try (var insert = batchOfTen(connection.prepareStatement(sql), 11)) {
+        Sql.assertFails("23514", "violates check constraint", insert::executeBatch);
+      }
+      assertThat(Sql.query(connection, "SELECT count(*) FROM batch")).containsExactly("10");
+    }
+  }
+
+  /** The rows are too many for a sort's memory, and are fetched through a suspended portal. */
+  @Test
+  void aLargeSortSpillsAndStreams() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(connection, "CREATE TABLE large (k int PRIMARY KEY, pad text)");
+      for (int part = 1; part <= 4; part++) {
+        Sql.execute(
+            connection,
+            "INSERT INTO large SELECT g, repeat('x', 500) FROM generate_series("
+                + part
+                + ", 100000, 4) g");
+      }
+      connection.setAutoCommit(false);
+      try (var select = connection.createStatement()) {
+        select.setFetchSize(999);
+        var result = select.executeQuery("SELECT k, pad FROM large ORDER BY -k");
+        for (int k = 100_000; k > 0; k--) {
+          assertThat(result.next()).isTrue();
+          assertThat(result.getInt(1)).isEqualTo(k);
+        }
+        assertThat(result.next()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void binaryCopyRoundTripsAndALateDuplicateLoadsNothing() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(connection, "CREATE TABLE bulk (k int PRIMARY KEY, v text)");
+      var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      String lines =
+          IntStream.range(0, 50_000)
+              .mapToObj(k -> k + "\tsome value of row " + k + "\n")
+              .collect(Collectors.joining());
+      Sql.assertFails(
+          "23505",
+          "COPY bulk, line 50001",
+          () ->
+              copy.copyIn("COPY bulk FROM STDIN", new java.io.StringReader(lines + "7\tagain\n")));
+      assertThat(copy.copyIn("COPY bulk FROM STDIN", new java.io.StringReader(lines)))
+          .isEqualTo(50_000);
+      var binary = new java.io.ByteArrayOutputStream();
+      copy.copyOut("COPY bulk TO STDOUT (FORMAT binary)", binary);
+      Sql.execute(connection, "DELETE FROM bulk");
+      copy.copyIn(
+          "COPY bulk FROM STDIN (FORMAT binary)",
+          new java.io.ByteArrayInputStream(binary.toByteArray()));
+      assertThat(
+              Sql.query(
+                  connection, "SELECT count(*) FROM bulk WHERE v = 'some value of row ' || k"))
+          .containsExactly("50000");
+    }
+  }
+
+  @Test
+  void workersThatSkipLockedRowsEachGetTheNextJob() throws Exception {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE jobs (id int PRIMARY KEY)",
+        "INSERT INTO jobs SELECT generate_series(1, 9)");
+    try (Connection first = cluster.connect(TestCluster.PRODUCTION);
+        Connection second = cluster.connect(TestCluster.PRODUCTION)) {
+      String take = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+      first.setAutoCommit(false);
+      assertThat(Sql.query(first, take)).containsExactly("1");
+      assertThat(Sql.query(second, take)).containsExactly("2");
+      assertThat(Sql.query(first, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("t");
+      assertThat(Sql.query(second, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("f");
+    }
+  }
+
+  @Test
+  void flywayMigratesABranchWhichMerges() throws Exception {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE invoices (id bigint PRIMARY KEY, cents int)",
+        "INSERT INTO invoices VALUES (1, 500)");
+    flyway("production").baselineVersion("0").load().baseline();
+    cluster.ok("branch", "create", "release");
+    assertThat(flyway("release").load().migrate().migrationsExecuted).isEqualTo(2);
+    cluster.merge("release");
+    assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT tax FROM invoices"))
+        .containsExactly("100");
+
+    flyway("production").skipExecutingMigrations(true).load().migrate();
+    cluster.ok("branch", "create", "next");
+    assertThat(flyway("next").load().migrate().migrationsExecuted).isZero();
+    assertThat(flyway("next").load().info().current().getVersion()).hasToString("2");
+  }
+
+  private static PreparedStatement batchOfTen(PreparedStatement insert, int first)
+      throws SQLException {
+    for (int n = first; n < first + 10; n++) {
+      insert.setBigDecimal(1, BigDecimal.valueOf(n));
+      insert.setObject(2, new UUID(n, n));
+      insert.addBatch();
+    }
+    return insert;
+  }
+
+  private static FluentConfiguration flyway(String database) {
+    URI url = cluster.url(database);
+    String[] user = url.getUserInfo().split(":", 2);
+    return Flyway.configure()
+        .dataSource(
+            "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(),
+            user[0],
+            user[1])
+        .locations("classpath:clients/migrations");
+  }
+}

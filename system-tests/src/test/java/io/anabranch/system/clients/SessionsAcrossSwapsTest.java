@@ -1,0 +1,181 @@
+package io.anabranch.system.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.PGStatement;
+
+/**
+ * What an open connection sees when a merge changes the schema under it, and what sessions on a
+ * branch may do.
+ */
+class SessionsAcrossSwapsTest {
+  private static final String PRODUCTION = TestCluster.PRODUCTION;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(2, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void preparedStatementsKeepTheTypesThatWereDescribed() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE kept (k int PRIMARY KEY, n int, label text)",
+          "INSERT INTO kept VALUES (1, 10, 'a')");
+      PreparedStatement select = prepared(connection, "SELECT * FROM kept WHERE k = 1");
+      PreparedStatement grow = prepared(connection, "UPDATE kept SET n = n * ? RETURNING n");
+      grow.setInt(1, 1);
+      assertThat(Sql.rows(grow.executeQuery())).containsExactly("10");
+      assertThat(Sql.rows(select.executeQuery())).containsExactly("1|10|a");
+
+      merge(
+          "widen",
+          "ALTER TABLE kept ALTER n TYPE bigint, ADD extra int DEFAULT 7",
+          "ALTER TABLE kept RENAME label TO title");
+      assertThat(Sql.rows(select.executeQuery())).containsExactly("1|10|a");
+      grow.setInt(1, 1_000_000_000);
+      Sql.assertFails("22003", "no longer fits", grow::executeQuery);
+      assertThat(Sql.query(connection, "SELECT n, title, extra FROM kept"))
+          .containsExactly("10|a|7");
+      Sql.execute(connection, "UPDATE kept SET n = 10000000000");
+      Sql.assertFails("22003", "no longer fits", select::executeQuery);
+    }
+  }
+
+  /** In each case the gateway's cached schema would give an answer without asking any shard. */
+  @Test
+  void theFirstStatementAfterAMergeSeesTheNewSchema() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE seen (k int PRIMARY KEY, n int)",
+          "INSERT INTO seen VALUES (1, 1)");
+      merge("one", "ALTER TABLE seen ALTER n TYPE bigint");
+      Sql.execute(connection, "INSERT INTO seen VALUES (2, 10000000000)");
+      merge("two", "ALTER TABLE seen ADD a int");
+      assertThat(Sql.query(connection, "SELECT count(a) FROM seen")).containsExactly("0");
+      merge("three", "ALTER TABLE seen ADD b int");
+      assertThat(connection.prepareStatement("SELECT * FROM seen").getMetaData().getColumnCount())
+          .isEqualTo(4);
+      merge("four", "ALTER TABLE seen DROP a");
+      assertThat(
+              Sql.query(
+                  connection,
+                  "SELECT column_name FROM information_schema.columns WHERE table_name = 'seen' ORDER BY ordinal_position"))
+          .containsExactly("k", "n", "b");
+      merge("five", "ALTER TABLE seen DROP b");
+      Sql.assertFails(
+          "42703",
+          "does not exist",
+          () -> Sql.query(connection, "SELECT b FROM seen WHERE k = NULL"));
+    }
+  }
+
+  @Test
+  void aCopyCarriesOnAcrossASwap() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE loaded (k int PRIMARY KEY, gone text, n int)",
+          "INSERT INTO loaded VALUES (0, '', 0)");
+      var copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY loaded FROM STDIN");
+      for (int k = 1; k <= 60_000; k++) {
+        byte[] line =
+            (k + "\tpadding to fill the batches\t" + k + "\n").getBytes(StandardCharsets.UTF_8);
+        copy.writeToCopy(line, 0, line.length);
+        if (k == 30_000) {
+          merge(
+              "mid-copy",
+              "ALTER TABLE loaded DROP gone, ALTER n TYPE numeric, ADD added int NOT NULL DEFAULT 5");
+        }
+      }
+      assertThat(copy.endCopy()).isEqualTo(60_000);
+      assertThat(Sql.query(connection, "SELECT count(*) FROM loaded WHERE n = k AND added = 5"))
+          .containsExactly("60001");
+    }
+  }
+
+  @Test
+  void aBranchsGeneratedKeysAvoidProductionsLaterOnes() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE counted (id serial PRIMARY KEY, origin text)",
+        "INSERT INTO counted (origin) VALUES ('production')");
+    cluster.ok("branch", "create", "counting");
+    cluster.execute(
+        "counting", "INSERT INTO counted (origin) SELECT 'branch' FROM generate_series(1, 100)");
+    cluster.execute(
+        PRODUCTION,
+        "INSERT INTO counted (origin) SELECT 'production' FROM generate_series(1, 200)");
+    cluster.ok("branch", "wait", "counting");
+    assertThat(
+            cluster.query("counting", "SELECT origin, count(*) FROM counted GROUP BY 1 ORDER BY 1"))
+        .containsExactly("branch|100", "production|201");
+  }
+
+  @Test
+  void ddlInATransactionIsAllOrNothingAndMisfitsWarn() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE edited (k int PRIMARY KEY, v text)",
+        "INSERT INTO edited VALUES (1, 'long value')");
+    cluster.ok("branch", "create", "atomic");
+    try (Connection branch = cluster.connect("atomic")) {
+      Sql.execute(
+          branch,
+          "BEGIN",
+          "ALTER TABLE edited ADD first int",
+          "ALTER TABLE edited ALTER v TYPE varchar(3)");
+      Sql.assertFails("22001", "too long", () -> Sql.execute(branch, "COMMIT"));
+      Sql.assertFails(
+          "0A000",
+          "after DDL",
+          () ->
+              Sql.execute(
+                  branch, "ALTER TABLE edited ADD second int; UPDATE edited SET second = 1"));
+      Sql.assertFails(
+          "0A000",
+          "DDL after writing",
+          () -> Sql.execute(branch, "DELETE FROM edited; ALTER TABLE edited ADD third int"));
+      assertThat(Sql.query(branch, "SELECT * FROM edited")).containsExactly("1|long value");
+
+      Sql.execute(branch, "ALTER TABLE edited ALTER v SET NOT NULL");
+      cluster.execute(PRODUCTION, "INSERT INTO edited VALUES (2, NULL)");
+      cluster.ok("branch", "wait", "atomic");
+      try (var statement = branch.createStatement()) {
+        statement.execute("SELECT count(*) FROM edited");
+        assertThat((Throwable) statement.getWarnings()).hasMessageContaining("misfits");
+      }
+    }
+  }
+
+  private static PreparedStatement prepared(Connection connection, String sql) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    statement.unwrap(PGStatement.class).setPrepareThreshold(-1);
+    return statement;
+  }
+
+  private static void merge(String branch, String... ddl) throws SQLException {
+    cluster.ok("branch", "create", branch);
+    cluster.execute(branch, ddl);
+    cluster.merge(branch);
+  }
+}
