@@ -51,4 +51,5 @@ it wait and say for whom. Direct DDL behind it is refused with 55006, because a 
 ## How it is checked
 
 `FailoverTest` freezes the leader's driver at each of its failpoints, cuts the node out of its group, lets a successor finish,
-and then lets the old driver go on against shards that note any breach of the protocol.
+and then lets the old driver go on against shards that note any breach of the protocol. `CatalogFailoverTest` kills the
+real process at the same points, under writes, and once stops it with every shard armed.

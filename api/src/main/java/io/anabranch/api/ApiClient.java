@@ -103,9 +103,11 @@ public final class ApiClient {
   public Operation await(Operation started, Consumer<Operation> progress) {
     Operation operation = started;
     while (!operation.finished()) {
-      progress.accept(operation);
       operation =
           connection.send(Endpoint.OPERATION, started.id(), EMPTY, newId(), FOLLOWING_PATIENCE);
+      if (!operation.finished()) {
+        progress.accept(operation);
+      }
     }
     if (operation.problem() != null) {
       throw new ApiException(operation.problem());
