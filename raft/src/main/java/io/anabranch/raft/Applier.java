@@ -214,6 +214,15 @@ final class Applier<R> {
     pump();
   }
 
+  /** Warns a machine that leads, and runs the task on the strand when it is ready. */
+  void beforeHandOver(Runnable task) {
+    if (serving) {
+      loop.execute(() -> machine.beforeHandOver().whenCompleteAsync((_, _) -> task.run(), strand));
+    } else {
+      task.run();
+    }
+  }
+
   void leadFrom(long term, long firstIndex) {
     leadTerm = term;
     leadFrom = firstIndex;

@@ -15,6 +15,7 @@ final class Handover {
   private final Leadership leadership;
   private final List<Pipeline> pipelines;
   private @Nullable Pipeline successor;
+  private boolean warning;
   private boolean invited;
   private int ticksLeft;
   private int troubledTicks;
@@ -32,10 +33,24 @@ final class Handover {
   }
 
   /**
-   * Starts with the best placed peer that the filter allows, and returns whether one is under way.
+   * Hands over by choice, once the state machine is ready. Returns whether any peer could take
+   * over.
    */
-  boolean start(Predicate<Pipeline> allowed) {
-    if (successor == null) {
+  boolean volunteer(Predicate<Pipeline> allowed) {
+    if (!warning && !underWay() && pipelines.stream().filter(Pipeline::flowing).anyMatch(allowed)) {
+      warning = true;
+      preferredTicks = 0;
+      replica.applier.beforeHandOver(() -> {
+        warning = false;
+        start(allowed);
+      });
+    }
+    return warning || underWay();
+  }
+
+  /** Starts with the best placed peer that the filter allows. */
+  private void start(Predicate<Pipeline> allowed) {
+    if (successor == null && !leadership.ended()) {
       successor =
           pipelines.stream()
               .filter(Pipeline::flowing)
@@ -54,7 +69,6 @@ final class Handover {
         advance();
       }
     }
-    return underWay();
   }
 
   void advance() {
@@ -85,7 +99,7 @@ final class Handover {
     } else if (troubledTicks >= Ticks.STALL) {
       start(this::doesBetter);
     } else if (preferredTicks >= Ticks.PREFERRED_STEADY && !replica.snapshots.lending()) {
-      start(this::isPreferred);
+      volunteer(this::isPreferred);
     }
     advance();
     commitAtLastTick = replica.commitIndex();

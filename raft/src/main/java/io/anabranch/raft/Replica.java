@@ -383,9 +383,9 @@ final class Replica {
   }
 
   void handOver(CompletableFuture<Void> done) {
-    if (leadership != null && leadership.handover().start(_ -> true)) {
+    if (leadership != null && leadership.handover().volunteer(_ -> true)) {
       awaitingSuccessor.add(done);
-      strand.schedule(Ticks.LENGTH.multipliedBy(Ticks.HANDOVER), this::successorSettled);
+      strand.schedule(Ticks.LENGTH.multipliedBy(2L * Ticks.HANDOVER), this::successorSettled);
     } else {
       done.complete(null);
     }

@@ -28,6 +28,14 @@ public interface StateMachine<R> {
   /** This replica leads, and has applied every command that earlier leaders committed. */
   void startLeading(long term);
 
+  /**
+   * Warns a leader that it is about to hand over by choice. Proposals flow until the future
+   * completes, which must be within 100 ms. If the handover then fails, it goes on leading.
+   */
+  default CompletableFuture<Void> beforeHandOver() {
+    return CompletableFuture.completedFuture(null);
+  }
+
   /** Follows each {@link #startLeading}, before the proposals still in flight fail. */
   void stopLeading();
 

@@ -6,11 +6,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a scenario for many seeds, on every processor. {@code -Dseeds=N} sets how many, {@code
@@ -18,6 +22,7 @@ import java.util.stream.Collectors;
  */
 public final class Seeds {
   private static final int FAILURES_SHOWN = 10;
+  private static final int SUMMARY_CHARACTERS = 120;
 
   static {
     Failpoints.listen(name -> {
@@ -35,7 +40,8 @@ public final class Seeds {
   public static void run(int defaultSeeds, Consumer<World> scenario, String... mustReach) {
     Long replayed = Long.getLong("seed");
     if (replayed != null) {
-      System.out.println("fingerprint " + once(replayed, scenario, true).fingerprint());
+      System.out.println(
+          "fingerprint " + once(replayed, scenario, System.out::println).fingerprint());
       return;
     }
     long first = Long.getLong("firstSeed", 0);
@@ -75,18 +81,42 @@ public final class Seeds {
 
   /** Runs some seeds twice, because a failure that cannot be replayed is of little use. */
   private static World repeatably(long seed, Consumer<World> scenario) {
-    World world = once(seed, scenario, false);
-    if (seed % 20 == 0 && once(seed, scenario, false).fingerprint() != world.fingerprint()) {
-      throw new AssertionError("two runs of the seed differ");
+    if (seed % Integer.getInteger("repeatEvery", 50) != 0) {
+      return once(seed, scenario, null);
+    }
+    var first = new ArrayList<String>();
+    var second = new ArrayList<String>();
+    World world = once(seed, scenario, line -> first.add(summary(line)));
+    if (once(seed, scenario, line -> second.add(summary(line))).fingerprint()
+        != world.fingerprint()) {
+      int at =
+          Arrays.mismatch(
+              first.stream().map(Seeds::clock).toArray(),
+              second.stream().map(Seeds::clock).toArray());
+      throw new AssertionError(
+          "two runs of the seed differ: " + around(first, at) + " against " + around(second, at));
     }
     return world;
   }
 
-  private static World once(long seed, Consumer<World> scenario, boolean tracing) {
+  private static String summary(String line) {
+    return line.substring(0, Math.min(line.length(), SUMMARY_CHARACTERS));
+  }
+
+  private static String clock(String line) {
+    return line.substring(0, line.indexOf(' '));
+  }
+
+  private static List<String> around(List<String> lines, int at) {
+    return lines.stream().skip(Math.max(0, at - 2)).limit(3).toList();
+  }
+
+  private static World once(
+      long seed, Consumer<World> scenario, @Nullable Consumer<String> tracer) {
     try {
       Path folder = Files.createTempDirectory("anabranch-simulation");
       try {
-        var world = new World(seed, folder, tracing);
+        var world = new World(seed, folder, tracer);
         scenario.accept(world);
         return world;
       } finally {

@@ -3,7 +3,6 @@ package io.anabranch.simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,13 +22,17 @@ import org.jspecify.annotations.Nullable;
 public final class World {
   private static final ThreadLocal<World> CURRENT = new ThreadLocal<>();
 
-  private record Event(long at, long order, Runnable action) {}
+  private record Event(long at, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return at != other.at ? Long.compare(at, other.at) : Long.compare(order, other.order);
+    }
+  }
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private final Path folder;
-  private final boolean tracing;
+  private final @Nullable Consumer<String> tracer;
   private final Map<String, Long> counts = new TreeMap<>();
   private long now;
   private long scheduled;
@@ -37,10 +40,10 @@ public final class World {
   private @Nullable Throwable failure;
   @Nullable SimulatedProcess running;
 
-  World(long seed, Path folder, boolean tracing) {
+  World(long seed, Path folder, @Nullable Consumer<String> tracer) {
     random = new SplittableRandom(seed);
     this.folder = folder;
-    this.tracing = tracing;
+    this.tracer = tracer;
     CURRENT.set(this);
   }
 
@@ -134,8 +137,8 @@ public final class World {
   }
 
   public void trace(Supplier<String> line) {
-    if (tracing) {
-      System.out.println(clock() + " " + (running == null ? "" : running + " ") + line.get());
+    if (tracer != null) {
+      tracer.accept(clock() + " " + (running == null ? "" : running + " ") + line.get());
     }
   }
 

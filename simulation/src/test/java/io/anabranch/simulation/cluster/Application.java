@@ -48,6 +48,9 @@ final class Application {
     user(this::watchSchema);
     if (world.chance(0.5)) {
       user(this::writeMisfit);
+    } else if (world.chance(0.7)) {
+      user(connection -> takeSeat(connection, 0));
+      user(connection -> takeSeat(connection, 1));
     }
   }
 
@@ -219,6 +222,31 @@ final class Application {
       world.check(
           connection.sql.run("SELECT * FROM labels").getFirst().size() == 3,
           "only the new schema refuses a misfit");
+    }
+  }
+
+  /** Two users write values that each fit a new unique index, but not together. */
+  private void takeSeat(Connection connection, int seat) {
+    String update = "UPDATE seats SET holder = %s WHERE flight = 2 AND seat = " + seat;
+    try {
+      connection.sql.run(update.formatted("NULL"));
+      connection.idle(Duration.ofMillis(300));
+      connection.sql.run(update.formatted(1));
+      connection.idle(Duration.ofMillis(300));
+      var rows = connection.sql.run("SELECT * FROM seats WHERE flight = 2");
+      world.check(
+          rows.size() == 2 && rows.stream().anyMatch(row -> row.size() == 3 || row.get(2) == null),
+          "no swap happens while rows collide",
+          rows);
+      connection.sql.run(update.formatted("NULL"));
+    } catch (SqlConnection.Failure e) {
+      if (!e.state.equals(SqlState.UNIQUE_VIOLATION.code())) {
+        throw e;
+      }
+      world.count("refused duplicate");
+      world.check(
+          connection.sql.run("SELECT * FROM seats").getFirst().size() == 4,
+          "only the new schema refuses a duplicate");
     }
   }
 

@@ -28,7 +28,9 @@ final class Developer {
       ALTER TABLE entries ALTER COLUMN amount TYPE bigint, ADD COLUMN doubled bigint GENERATED ALWAYS AS (amount * 2) STORED;
       CREATE UNIQUE INDEX by_amount ON entries (account, amount, transfer);
       ALTER TABLE accounts ALTER COLUMN balance TYPE bigint, ADD COLUMN tier int NOT NULL DEFAULT 7;
-      ALTER TABLE labels ALTER COLUMN size TYPE smallint, ADD COLUMN colour text\
+      ALTER TABLE labels ALTER COLUMN size TYPE smallint, ADD COLUMN colour text;
+      ALTER TABLE seats ADD COLUMN aisle boolean;
+      CREATE UNIQUE INDEX one_seat_each ON seats (flight, holder)\
       """;
 
   private final World world;
@@ -55,6 +57,7 @@ final class Developer {
                 """
                 CREATE TABLE IF NOT EXISTS accounts (id int PRIMARY KEY, balance int NOT NULL, name text);
                 CREATE TABLE IF NOT EXISTS entries (account int, transfer int, amount int NOT NULL, PRIMARY KEY (account, transfer));
+                CREATE TABLE IF NOT EXISTS seats (flight int, seat int, holder int, PRIMARY KEY (flight, seat));
                 CREATE TABLE IF NOT EXISTS labels (id int PRIMARY KEY, size int)\
                 """));
     String rows =
@@ -65,6 +68,7 @@ final class Developer {
         Ledger.PRODUCTION,
         sql -> {
           ledger.learnShards(sql);
+          sql.run("INSERT INTO seats VALUES (2, 0, NULL), (2, 1, NULL) ON CONFLICT DO NOTHING");
           return sql.run(
               "INSERT INTO accounts (id, balance) VALUES %1$s ON CONFLICT DO NOTHING; INSERT INTO labels VALUES %1$s ON CONFLICT DO NOTHING"
                   .formatted(rows));
@@ -145,7 +149,11 @@ final class Developer {
       try {
         client.attempt(CHANGED, sql -> sql.run(CHANGE));
       } catch (SqlConnection.Failure e) {
-        if (!Set.of(SqlState.NUMERIC_VALUE_OUT_OF_RANGE.code(), SqlState.DUPLICATE_COLUMN.code())
+        if (!Set.of(
+                SqlState.NUMERIC_VALUE_OUT_OF_RANGE.code(),
+                SqlState.UNIQUE_VIOLATION.code(),
+                SqlState.DUPLICATE_COLUMN.code(),
+                SqlState.DUPLICATE_TABLE.code())
             .contains(e.state)) {
           throw e;
         }
@@ -163,17 +171,18 @@ final class Developer {
     }
     while (status.state() != MergeStatus.State.MERGED) {
       director.sleep(Duration.ofMillis(20));
-      status =
-          switch (status.state()) {
-            case CANCELLED -> restart();
-            case BLOCKED -> apply();
-            case REFUSED ->
-                throw new AssertionError("a merge without conflicts was refused: " + status);
-            default -> client.call(Endpoint.MERGE_WAIT, CHANGED);
-          };
+      status = status.settled() ? carryOn(status) : client.call(Endpoint.MERGE_WAIT, CHANGED);
     }
     world.count(status.swapAttempts() > 1 ? "merge after an aborted swap" : "merge");
     application.merged();
+  }
+
+  private MergeStatus carryOn(MergeStatus status) {
+    return switch (status.state()) {
+      case CANCELLED -> restart();
+      case BLOCKED -> apply();
+      default -> throw new AssertionError("a merge without conflicts stopped: " + status);
+    };
   }
 
   private MergeStatus start() {
