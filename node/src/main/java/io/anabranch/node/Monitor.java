@@ -1,4 +1,7 @@
 package io.anabranch.node;
+import java.util.Map;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -66,9 +69,19 @@ final class Monitor implements java.io.Closeable {
     server.createContext("/", this::answer);
   }
 
-  void start() {
-    server.start();
-  }
+  void start(Map<Integer, RaftGroup<?>> replicas) {
+  replicas.forEach((shard, replica) -> {
+    gauge("leader", shard, () -> replica.status().role() == RaftStatus.Role.LEADER ? 1 : 0);
+    gauge("term", shard, () -> replica.status().term());
+    gauge("unapplied", shard, () -> unapplied(replica.status()));
+  });
+  server.start();
+}
+
+private void gauge(String name, int shard, Supplier<Number> value) { Gauge.builder("anabranch.replica." + name, value).tag("shard", Integer.toString(shard)).register(registry); }
+
+private static long unapplied(RaftStatus status) { return Math.max(0, status.commitIndex() - status.appliedIndex()); }
+
 
   @Override
   public void close() {

@@ -96,7 +96,7 @@ public final class Node implements java.io.Closeable {
     }
     Monitor monitor = parts.register(new Monitor(runtime, this::status));
     service = parts.register(startService(runtime));
-    monitor.start();
+    monitor.start(service.replicas());
     LOG.info("Listening on {}:{}", config.bind(), config.port());
   }
 
