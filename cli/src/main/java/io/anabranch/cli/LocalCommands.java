@@ -55,7 +55,8 @@ final class LocalCommands {
     @Option(
         names = "--memory",
         paramLabel = "SIZE",
-        description = "For each shard node. Default: a share of half this machine's, at most 4GB.")
+        description =
+            "For each shard node and gateway. Default: a share of half this machine's, at most 4GB.")
     @Nullable Size memory;
 
     @Override

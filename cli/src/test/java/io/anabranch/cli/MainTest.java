@@ -1,47 +1,81 @@
 package io.anabranch.cli;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
+
 class MainTest {
   @TempDir Path folder;
 
-  private static Stream<CommandLine> leaves(CommandLine line) { return line.getSubcommands().isEmpty() ? Stream.of(line) : line.getSubcommands().values().stream().flatMap(MainTest::leaves); }
-
-  @Test void everyCommandHasHelpAndTheCommonOptionsAndIsInTheManual() throws IOException {
-    String manual = Files.readString(Path.of("../docs/commands.md"));
-    assertThat(leaves(Main.commandLine())).hasSizeGreaterThan(30).allSatisfy(command -> {
-      assertThat(command.getCommandSpec().usageMessage().description()).isNotEmpty();
-      assertThat(command.getUsageMessage()).contains("--help", "--json", "--dir", "--server");
-      assertThat(manual).contains("`" + command.getCommandSpec().qualifiedName().substring("anabranch ".length()));
-    });
+  private static Stream<CommandLine> leaves(CommandLine line) {
+    return line.getSubcommands().isEmpty()
+        ? Stream.of(line)
+        : line.getSubcommands().values().stream().flatMap(MainTest::leaves);
   }
 
-  @Test void commonOptionsMayComeAnywhere() {
-    for (String text : List.of("--dir up --json branch status merge", "branch --dir=up status --json merge", "branch status merge --json --dir up")) {
+  @Test
+  void everyCommandHasHelpAndTheCommonOptionsAndIsInTheManual() throws IOException {
+    String manual = Files.readString(Path.of("../docs/commands.md"));
+    assertThat(leaves(Main.commandLine()))
+        .hasSizeGreaterThan(30)
+        .allSatisfy(command -> {
+          assertThat(command.getCommandSpec().usageMessage().description()).isNotEmpty();
+          assertThat(command.getUsageMessage()).contains("--help", "--json", "--dir", "--server");
+          assertThat(manual)
+              .contains(
+                  "`" + command.getCommandSpec().qualifiedName().substring("anabranch ".length()));
+        });
+  }
+
+  @Test
+  void commonOptionsMayComeAnywhere() {
+    for (String text :
+        List.of(
+            "--dir up --json branch status merge",
+            "branch --dir=up status --json merge",
+            "branch status merge --json --dir up")) {
       String[] arguments = text.split(" ");
       CommandLine line = Main.commandLine(arguments);
-      assertThat(line.parseArgs(arguments).asCommandLineList()).extracting(CommandLine::getCommandName).containsExactly("anabranch", "branch", "status");
+      assertThat(line.parseArgs(arguments).asCommandLineList())
+          .extracting(CommandLine::getCommandName)
+          .containsExactly("anabranch", "branch", "status");
       assertThat(line.<Anabranch>getCommand().json()).isTrue();
       assertThat(line.<Anabranch>getCommand().folder()).hasFileName("up");
     }
   }
 
-  @Test void badUsageExitsWithTwoAndCreatesNothing() {
+  @Test
+  void badUsageExitsWithTwoAndCreatesNothing() {
     Path dir = folder.resolve("cluster");
-    for (String text : List.of("", "branch", "nonsense", "branch create", "up --replicas 2", "up --shards -1", "up --nodes 0", "up --port 65535", "branch create b --expires soon", "status --server nonsense")) {
-      assertThat(Main.run((text + " --dir " + dir).strip().split(" "))).as(text).isEqualTo(ExitCode.BAD_USAGE);
+    for (String text :
+        List.of(
+            "",
+            "branch",
+            "nonsense",
+            "branch create",
+            "up --replicas 2",
+            "up --shards -1",
+            "up --nodes 0",
+            "up --port 65535",
+            "branch create b --expires soon",
+            "status --server nonsense")) {
+      assertThat(Main.run((text + " --dir " + dir).strip().split(" ")))
+          .as(text)
+          .isEqualTo(ExitCode.BAD_USAGE);
     }
     assertThat(dir).doesNotExist();
   }
 
-  @Test void usersTextCannotControlTheTerminal() {
-    assertThat(TextTable.of("A,B", List.of("x\u001b[2J\ny"), text -> List.of(text, 1))).isEqualTo("A        B\nx?[2J y  1\n");
+  @Test
+  void usersTextCannotControlTheTerminal() {
+    assertThat(TextTable.of("A,B", List.of("x\u001b[2J\ny"), text -> List.of(text, 1)))
+        .isEqualTo("A        B\nx?[2J y  1\n");
   }
 }

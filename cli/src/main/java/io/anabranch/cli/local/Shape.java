@@ -37,7 +37,7 @@ public record Shape(
   private static final int CLIENT_PORTS = 10;
 
   private static final int LAST_FIRST_PORT = 65_535 - 999;
-private static final int MOST_NODES = 240;
+  private static final int MOST_NODES = 240;
   private static final Size CATALOG_MEMORY = Size.megabytes(384);
 
   /** Lays out a new cluster. */
@@ -51,13 +51,15 @@ private static final int MOST_NODES = 240;
               + " nodes, and at least one for each replica");
     }
     int base = requireNonNullElse(port, DEFAULT_PORT);
-    if (base < 1 || base > LAST_FIRST_PORT) { throw new ConfigException("--port must be from 1 to " + LAST_FIRST_PORT); }
-Size share = shareOfMemory(2 * shardNodes + 2);
+    if (base < 1 || base > LAST_FIRST_PORT) {
+      throw new ConfigException("--port must be from 1 to " + LAST_FIRST_PORT);
+    }
+    Size share = memory != null ? memory : shareOfMemory(2 * shardNodes + 2);
     var all = new ArrayList<ClusterFile.Node>();
     for (Cluster cluster : List.of(Cluster.PRODUCTION, Cluster.BRANCH)) {
       String name = cluster.name().toLowerCase(Locale.ROOT);
       for (int i = 1; i <= shardNodes; i++) {
-        add(all, name + "-" + i, cluster, NodeRole.SHARD, null, requireNonNullElse(memory, share));
+        add(all, name + "-" + i, cluster, NodeRole.SHARD, null, share);
       }
       add(
           all,

@@ -80,7 +80,7 @@ final class ChunkSource {
     return switch (answer) {
       case Chunks.Gone _ -> throw new FileTransfer.SourceGoneException(read.id());
       case Chunks.Same _ -> Optional.empty();
-      case Chunks.Data(Bytes bytes, int checksum) -> {
+      case Chunks.Data(int checksum, Bytes bytes) -> {
         if (bytes.length() != read.length() || Chunks.checksum(bytes.array()) != checksum) {
           throw new CallException.OutcomeUnknown("a piece of " + read.file() + " arrived damaged");
         }

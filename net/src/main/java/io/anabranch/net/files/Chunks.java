@@ -33,7 +33,8 @@ final class Chunks {
 
   sealed interface Answer {}
 
-  record Data(Bytes bytes, int checksum) implements Answer {}
+  /** The bytes come last, so that the encoder sizes its buffer exactly and copies them once. */
+  record Data(int checksum, Bytes bytes) implements Answer {}
 
   /** What the receiver holds is right. */
   record Same() implements Answer {}

@@ -109,7 +109,7 @@ public final class FileTransfer {
       int checksum = Chunks.checksum(bytes);
       return Objects.equals(read.held(), checksum)
           ? new Chunks.Same()
-          : new Chunks.Data(Bytes.wrap(bytes), checksum);
+          : new Chunks.Data(checksum, Bytes.wrap(bytes));
     } catch (NoSuchFileException | EOFException e) {
       return new Chunks.Gone();
     } catch (IOException e) {

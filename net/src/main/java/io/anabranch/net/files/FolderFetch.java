@@ -37,9 +37,6 @@ final class FolderFetch {
 
   private static final int PIECES_IN_FLIGHT = 16;
 
-  /** A foreground fsync can queue behind this much, so it stays a few milliseconds of disk. */
-  private static final int SYNC_EVERY_BYTES = 4 << 20;
-
   private interface DiskWork<T> {
     T run() throws IOException;
   }
@@ -182,9 +179,8 @@ final class FolderFetch {
     while (buffer.hasRemaining()) {
       channel.write(buffer, offset + buffer.position());
     }
-    if ((offset + bytes.length()) % SYNC_EVERY_BYTES == 0) {
-      channel.force(false);
-    }
+    // A foreground fsync queues behind whatever is unsynced, so that is never more than a piece.
+    channel.force(false);
     return Done.DONE;
   }
 

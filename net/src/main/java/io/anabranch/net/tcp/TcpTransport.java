@@ -120,12 +120,13 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   @Override
   public <R> CompletableFuture<R> call(NodeId to, int group, Request<R> request, Duration timeout) {
     return Call.start(
-        group,
-        request,
-        (envelope, call) -> carry(to, request.lane(), envelope, call, timeout)); }
+        group, request, (envelope, call) -> carry(to, request.lane(), envelope, call, timeout));
+  }
 
-/** Sends a request that is already encoded. */
-public void carry(NodeId to, Lane lane, Envelope request, Call<?> call, Duration timeout) { link(to, lane).submit(request, call, timeout); }
+  /** Sends a request that is already encoded. */
+  public void carry(NodeId to, Lane lane, Envelope request, Call<?> call, Duration timeout) {
+    link(to, lane).submit(request, call, timeout);
+  }
 
   @Override
   public void send(NodeId to, int group, Message message) {
