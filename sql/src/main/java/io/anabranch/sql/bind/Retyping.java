@@ -54,10 +54,14 @@ public final class Retyping {
       Expr parent, Expr operand, Map<ColumnId, ? extends Expr> columns) {
     Expr rebound = rebind(operand, columns);
     boolean readAsText =
-        operand.type().kind() == Type.Kind.VARCHAR
-            && (parent instanceof Expr.Call
-                || parent instanceof Expr.Compare
-                || parent instanceof Expr.In);
+        switch (operand.type().kind()) {
+          case VARCHAR ->
+              parent instanceof Expr.Call
+                  || parent instanceof Expr.Compare
+                  || parent instanceof Expr.In;
+          case CHAR -> parent instanceof Expr.Call;
+          default -> false;
+        };
     return readAsText && !rebound.type().isText() ? Typing.cast(rebound, Type.TEXT) : rebound;
   }
 

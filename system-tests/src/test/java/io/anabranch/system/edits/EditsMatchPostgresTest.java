@@ -133,7 +133,7 @@ class EditsMatchPostgresTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void agreesOnRandomEdits(int seed) {
-    RandomSql random = new RandomSql(seed, "");
+    RandomSql random = new RandomSql(seed);
     TrackedSchema base = createBase(random, "tried");
     Map<TableId, List<Bytes>> rows = storedRows(base.schema());
     TrackedSchema ours = base.fork();
@@ -147,7 +147,7 @@ class EditsMatchPostgresTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void mergesRandomEditsAsTheirScriptSays(int seed) {
-    RandomSql random = new RandomSql(seed, "");
+    RandomSql random = new RandomSql(seed);
     TrackedSchema base = createBase(random, "production");
     List<String> setUp = List.copyOf(history);
     Map<TableId, List<Bytes>> rows = storedRows(base.schema());
@@ -217,11 +217,8 @@ class EditsMatchPostgresTest {
     history.add(sql);
     String expected = oracle.attempt(sql);
     String state = stateOf(() -> translate(ours.plan(sql), translate(ours.change(), baseRows)));
-    // The shards check constraints. Of two wrong actions in one statement, either may be reported.
-    if (!expected.startsWith("23")
-        && !(sql.matches(".*, (ADD|DROP|ALTER) .*")
-            && !expected.equals(Session.SUCCESS)
-            && !state.equals(Session.SUCCESS))) {
+    // Constraints are checked by the shards, of which there are none here.
+    if (!expected.startsWith("23") && !RandomSql.mayFailEitherWay(sql, state, expected)) {
       assertThat(state).as(this::story).isEqualTo(expected);
     }
     if (expected.equals(Session.SUCCESS)) {

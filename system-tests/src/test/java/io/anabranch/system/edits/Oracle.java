@@ -4,6 +4,7 @@ import io.anabranch.testkit.Postgres;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A real PostgreSQL, which says what DDL should do. Each of its schemas stands for one database.
@@ -86,5 +87,18 @@ final class Oracle implements AutoCloseable {
     try (postgres) {
       session.close();
     }
+  }
+
+  /**
+   * Returns whether the statements all succeed in an empty database, which is then the present one.
+   */
+  boolean replay(List<String> statements) {
+    return fresh("replay")
+        .attempt(
+            statements.stream()
+                .map(Oracle::inPostgresTerms)
+                .collect(Collectors.joining(";\n"))
+                .replace(" CONCURRENTLY", ""))
+        .equals(Session.SUCCESS);
   }
 }

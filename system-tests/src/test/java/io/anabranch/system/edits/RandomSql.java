@@ -40,13 +40,11 @@ final class RandomSql {
       List.of("a", "b", "c", "d", "e", "f", "g", "h", "\"Mixed\"", "\"order\"");
 
   private final SplittableRandom random;
-  private final String prefix;
+
   private int lastRowId;
 
-  /** Every table and index gets a name with the prefix, so that runs can share a database. */
-  RandomSql(long seed, String prefix) {
+  RandomSql(long seed) {
     this.random = new SplittableRandom(seed);
-    this.prefix = prefix;
   }
 
   int below(int bound) {
@@ -67,8 +65,8 @@ final class RandomSql {
             .limit(2 + below(4))
             .map(this::columnDefinition)
             .collect(Collectors.joining(", "));
-    return "CREATE TABLE %s%s (k integer, id integer, %s, PRIMARY KEY (k, id))"
-        .formatted(prefix, name, columns);
+    return "CREATE TABLE %s (k integer, id integer, %s, PRIMARY KEY (k, id))"
+        .formatted(name, columns);
   }
 
   String edit(Schema schema) {
@@ -79,7 +77,7 @@ final class RandomSql {
           below(3) == 0 && schema.tables().size() > 1
               ? "DROP TABLE " + table.name()
               : createTable(oneOf("t3", "t4"));
-      case 1 -> alter + "RENAME TO " + prefix + oneOf("t1", "t2", "t3", "i1");
+      case 1 -> alter + "RENAME TO " + oneOf("t1", "t2", "t3", "i1");
       case 2, 3, 4 ->
           alter + "RENAME COLUMN " + name(oneOf(table.columns())) + " TO " + oneOf(COLUMN_NAMES);
       case 5, 6, 7 -> createIndex(table);
@@ -165,7 +163,7 @@ final class RandomSql {
   }
 
   private String indexName() {
-    return prefix + oneOf("i1", "i2", "i3");
+    return oneOf("i1", "i2", "i3");
   }
 
   private String someIndex(Table table) {
@@ -208,7 +206,7 @@ final class RandomSql {
         "%s NOT IN (%s, %s)".formatted(name, value(column.type()), value(column.type())));
   }
 
-  private String value(Type type) {
+  String value(Type type) {
     return switch (type.kind()) {
       case SMALLINT, INTEGER, BIGINT -> Integer.toString(random.nextInt(-20, 400));
       case NUMERIC, DOUBLE, REAL -> random.nextInt(-20, 400) + oneOf(".25", ".50", ".75");
@@ -274,5 +272,12 @@ final class RandomSql {
 
   static String name(Column column) {
     return SqlPrinter.identifier(column.name());
+  }
+
+  /** Of two wrong actions in one statement, either may be reported. */
+  static boolean mayFailEitherWay(String sql, String state, String otherState) {
+    return sql.matches(".*, (ADD|DROP|ALTER) .*")
+        && !state.equals(Session.SUCCESS)
+        && !otherState.equals(Session.SUCCESS);
   }
 }

@@ -1,0 +1,382 @@
+package io.anabranch.system.edits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.testkit.cluster.Outcome;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Production and one branch of a real cluster, beside what PostgreSQL says they should hold. The
+ * branch should hold what comes of running all of production's statements and then its own: its
+ * edits, and for each row that it wrote, statements that put that row there.
+ */
+final class Model implements AutoCloseable {
+  static final String BRANCH = "work";
+
+  private record Step(String sql, boolean isEdit) {}
+
+  private final TestCluster cluster;
+  private final Oracle oracle;
+  private final Session production;
+  private final TrackedSchema productionSchema = new TrackedSchema();
+  private final List<String> productionLog = new ArrayList<>();
+  private final List<Step> steps = new ArrayList<>();
+  private final List<String> story = new ArrayList<>();
+  private Session branch;
+  private TrackedSchema branchSchema;
+
+  /** How much of production's log a paused branch has, or -1. */
+  private int pausedAt = -1;
+
+  Model(TestCluster cluster, Oracle oracle) throws SQLException {
+    this.cluster = cluster;
+    this.oracle = oracle;
+    this.production = new Session(cluster.connect(TestCluster.PRODUCTION));
+  }
+
+  Schema productionSchema() {
+    return productionSchema.schema();
+  }
+
+  Schema branchSchema() {
+    return branchSchema.schema();
+  }
+
+  boolean isPaused() {
+    return pausedAt >= 0;
+  }
+
+  String story() {
+    return String.join("\n", story);
+  }
+
+  void define(String ddl) {
+    productionSchema.apply(ddl);
+    assertThat(write(ddl)).as(ddl).isTrue();
+  }
+
+  /** Writes to production, unless that would fail or make a misfit. */
+  boolean write(String sql) {
+    productionLog.add(sql);
+    if (!oracle.replay(script(productionLog.size(), true))
+        || !oracle.replay(script(productionLog.size(), false))) {
+      productionLog.removeLast();
+      return false;
+    }
+    story.add("production: " + sql);
+    production.execute(sql);
+    return true;
+  }
+
+  void createBranch() throws SQLException {
+    command("branch", "create", BRANCH);
+    branch = new Session(cluster.connect(BRANCH));
+    startOver();
+  }
+
+  void dropBranch() throws SQLException {
+    branch.close();
+    command("branch", "drop", BRANCH);
+  }
+
+  /**
+   * Tries an edit on the branch, which must end as in PostgreSQL, and returns whether it succeeded.
+   */
+  boolean edit(String sql) {
+    boolean fitsProduction =
+        oracle.replay(script(productionLog.size(), false))
+            && oracle.attempt(sql).equals(Session.SUCCESS);
+    boolean fitsLater =
+        oracle.replay(script(productionLog.size(), true))
+            && oracle.attempt(sql).equals(Session.SUCCESS);
+    expectBranch();
+    String expected = oracle.attempt(sql);
+    if (expected.equals(Session.SUCCESS) && !(fitsProduction && fitsLater)) {
+      return false;
+    }
+    if (!attemptOnBranch(sql, expected)) {
+      return false;
+    }
+    branchSchema.apply(sql);
+    steps.add(new Step(sql, true));
+    return true;
+  }
+
+  /** Makes edits that are known to fit, each as a statement of its own. */
+  void editAll(List<String> edits) {
+    for (String sql : edits) {
+      attemptOnBranch(sql, Session.SUCCESS);
+      branchSchema.apply(sql);
+      steps.add(new Step(sql, true));
+    }
+  }
+
+  boolean departsFromPostgres(String sql) {
+    return branchSchema.departsFromPostgres(sql);
+  }
+
+  void writeOnBranch(Table table, RandomSql.RowWrite write) {
+    expectBranch();
+    String where = RandomSql.whereRow(table, write.id());
+    String columns =
+        RandomSql.rowKey(table)
+            + RandomSql.writable(table).stream()
+                .map(column -> ", " + RandomSql.name(column))
+                .collect(Collectors.joining());
+    String rowAsSql =
+        "SELECT concat_ws(', ', "
+            + columns.replaceAll("([^ ,]+)", "quote_nullable($1)")
+            + ") FROM "
+            + table.name()
+            + where;
+    boolean existed = !oracle.session().query(rowAsSql).isEmpty();
+    String expected = oracle.attempt(write.sql());
+    List<String> row = oracle.session().query(rowAsSql);
+    if (expected.equals(Session.SUCCESS) && (existed || !row.isEmpty())) {
+      steps.add(
+          new Step(
+              "DELETE FROM "
+                  + table.name()
+                  + where
+                  + row.stream()
+                      .map(values ->
+                          "; INSERT INTO %s (%s) VALUES (%s)"
+                              .formatted(table.name(), columns, values))
+                      .collect(Collectors.joining()),
+              false));
+      if (!oracle.replay(script(productionLog.size(), true))) {
+        steps.removeLast();
+        return;
+      }
+    }
+    attemptOnBranch(write.sql(), expected);
+  }
+
+  private boolean attemptOnBranch(String sql, String expected) {
+    catchUp();
+    story.add("branch: " + sql + " -- " + expected);
+    String state = branch.attempt(sql);
+    if (!RandomSql.mayFailEitherWay(sql, state, expected)) {
+      assertThat(state).as(this::story).isEqualTo(expected);
+    }
+    return expected.equals(Session.SUCCESS);
+  }
+
+  void pause() {
+    command("branch", "pause", BRANCH);
+    pausedAt = productionLog.size();
+  }
+
+  void resume() {
+    command("branch", "resume", BRANCH);
+    pausedAt = -1;
+  }
+
+  void reset() {
+    command("branch", "reset", BRANCH);
+    steps.removeIf(step -> !step.isEdit());
+  }
+
+  /**
+   * Merges another branch with those of the edits that production's rows allow. The branch must not
+   * notice, unless something is dropped.
+   */
+  void mergeAnother(int count, Supplier<String> edits) throws SQLException {
+    expectBranch();
+    Map<String, List<String>> before =
+        branchSchema().tables().stream()
+            .collect(Collectors.toMap(Table::name, table -> oracle.session().rows(table.name())));
+    command("branch", "create", "other");
+    assertThat(oracle.replay(productionLog)).isTrue();
+    int known = productionLog.size();
+    while (productionLog.size() < known + count) {
+      String sql = edits.get();
+      if (!productionSchema.departsFromPostgres(sql)
+          && oracle.attempt(sql).equals(Session.SUCCESS)) {
+        story.add("other: " + sql);
+        cluster.execute("other", sql);
+        productionSchema.apply(sql);
+        productionLog.add(sql);
+      }
+    }
+    if (!cluster.ok("diff", "other").get("changes").isEmpty()) {
+      merge("other");
+    }
+    command("branch", "drop", "other");
+    steps.clear();
+    cluster.run("branch", "wait", BRANCH);
+    if (isPaused()
+        || productionLog.stream()
+            .skip(known)
+            .noneMatch(sql -> sql.matches(".*DROP (COLUMN|TABLE).*"))) {
+      before.forEach(
+          (table, rows) -> assertThat(branch.rows(table)).as(this::story).isEqualTo(rows));
+    }
+  }
+
+  /**
+   * Rebases after another merge, or starts a new branch where the two conflict or the rows do not
+   * fit both.
+   */
+  void rebase() throws SQLException {
+    if (isPaused()) {
+      resume();
+    }
+    if (cluster.run("branch", "wait", BRANCH).exitCode() == 0) {
+      command("branch", "verify", BRANCH);
+    }
+    Outcome diff = cluster.run("diff", BRANCH);
+    List<String> edits =
+        diff.json().get("changes").valueStream().map(change -> change.get("sql").asText()).toList();
+    story.add("diff: " + diff.json().get("conflicts") + edits);
+    if (diff.exitCode() != 0) {
+      assertThat(cluster.run("branch", "rebase", BRANCH).exitCode())
+          .as(this::story)
+          .isEqualTo(diff.exitCode())
+          .isEqualTo(3);
+    }
+    if (diff.exitCode() != 0
+        || !oracle.replay(Stream.concat(productionLog.stream(), edits.stream()).toList())) {
+      dropBranch();
+      createBranch();
+      return;
+    }
+    // The model cannot say what the branch's own rows become, and they may not fit.
+    if (cluster.run("branch", "rebase", BRANCH).exitCode() != 0) {
+      reset();
+      command("branch", "rebase", BRANCH);
+    }
+    reset();
+    startOver();
+    edits.forEach(sql -> {
+      branchSchema.apply(sql);
+      steps.add(new Step(sql, true));
+    });
+  }
+
+  /** Merges the branch, which then has production's schema, and still its own rows. */
+  void mergeBranch() throws SQLException {
+    if (isPaused()) {
+      resume();
+    }
+    if (!cluster.ok("diff", BRANCH).get("changes").isEmpty()) {
+      merge(BRANCH);
+    }
+    checkBranch();
+    reset();
+    steps.forEach(step -> {
+      productionLog.add(step.sql());
+      productionSchema.apply(step.sql());
+    });
+    startOver();
+  }
+
+  void checkProduction() {
+    assertThat(oracle.replay(productionLog)).isTrue();
+    check(TestCluster.PRODUCTION, production, productionSchema());
+  }
+
+  void checkBranch() {
+    catchUp();
+    expectBranch();
+    check(BRANCH, branch, branchSchema());
+    assertThat(command("branch", "misfits", BRANCH).json().get("misfits"))
+        .as(this::story)
+        .isEmpty();
+    command("branch", "verify", BRANCH);
+  }
+
+  private void check(String database, Session session, Schema schema) {
+    story.add("check " + database);
+    for (Table table : schema.tables()) {
+      assertThat(session.rows(table.name()))
+          .as(() -> story() + " " + table.name())
+          .isEqualTo(oracle.session().rows(table.name()));
+      table.indexes().stream()
+          .flatMap(index -> lookups(table, index))
+          .forEach(lookup ->
+              assertThat(session.rows(lookup))
+                  .as(() -> story() + " " + lookup)
+                  .isEqualTo(oracle.session().rows(lookup)));
+    }
+    List<String> expected = oracle.outline();
+    oracle.fresh("printed").execute(cluster.ok("schema", database).get("sql").asText());
+    assertThat(oracle.outline()).as(this::story).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Returns reads that an index can answer. */
+  private Stream<String> lookups(Table table, Index index) {
+    String predicate =
+        index.predicate() == null
+            ? ""
+            : " AND (" + SqlPrinter.expression(index.predicate(), table) + ")";
+    String part = "(" + SqlPrinter.expression(index.parts().getFirst().value(), table) + ")";
+    return oracle
+        .session()
+        .query(
+            "SELECT DISTINCT quote_literal(%1$s) FROM %2$s WHERE %1$s IS NOT NULL ORDER BY 1 LIMIT 4"
+                .formatted(part, table.name()))
+        .stream()
+        .flatMap(value ->
+            Stream.of(" = ", " >= ")
+                .map(operator -> table.name() + " WHERE " + part + operator + value + predicate));
+  }
+
+  private void merge(String name) {
+    for (String step : List.of("request", "approve", "apply")) {
+      command("merge", step, name);
+    }
+  }
+
+  private void startOver() {
+    steps.clear();
+    pausedAt = -1;
+    branchSchema = productionSchema.fork();
+  }
+
+  private void expectBranch() {
+    assertThat(oracle.replay(script(isPaused() ? pausedAt : productionLog.size(), true)))
+        .as(this::story)
+        .isTrue();
+  }
+
+  private void catchUp() {
+    if (!isPaused() && !story.getLast().startsWith("branch")) {
+      command("branch", "wait", BRANCH);
+    }
+  }
+
+  private List<String> script(int productionStatements, boolean withOwnRows) {
+    return Stream.concat(
+            productionLog.stream().limit(productionStatements),
+            steps.stream().filter(step -> withOwnRows || step.isEdit()).map(Step::sql))
+        .toList();
+  }
+
+  private Outcome command(String... arguments) {
+    story.add("$ " + String.join(" ", arguments));
+    Outcome outcome = cluster.run(arguments);
+    assertThat(outcome.exitCode()).as(() -> story() + "\n" + outcome).isZero();
+    return outcome;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (production) {
+      if (branch != null) {
+        branch.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package io.anabranch.system.edits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The ways in which online schema changes are known to damage values, and what branches see of each
+ * other's merges.
+ */
+class ValuesSurviveTest {
+  private static final AtomicInteger NAMES = new AtomicInteger();
+  private static final String PRODUCTION = TestCluster.PRODUCTION;
+  private static TestCluster cluster;
+
+  /** The name of the test's table, and of its branch. */
+  private final String name = "v" + NAMES.incrementAndGet();
+
+  private final String other = name + "_other";
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(2, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void copiedAndReplayedRowsKeepTimesTextAndLargeValues() throws SQLException {
+    String insert =
+        "INSERT INTO @ VALUES (%d, 0, '2026-07-01 12:00+02', 'żółć 😀', repeat('ab', 500000))";
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, n int, at timestamptz, words text, large text)",
+        insert.formatted(1));
+    run(
+        name,
+        "SET TIME ZONE 'Asia/Tokyo'",
+        "ALTER TABLE @ ALTER n TYPE numeric, ALTER WORDS TYPE varchar(99)",
+        "ALTER TABLE @ RENAME large TO big");
+    build(name);
+    run(PRODUCTION, "SET TIME ZONE 'America/Lima'", insert.formatted(2), "UPDATE @ SET n = 5");
+    String read = "SELECT n, at AT TIME ZONE 'UTC', words, big = repeat('ab', 500000) FROM @";
+    assertThat(read(name, read)).hasSize(2).containsOnly("5|2026-07-01 10:00:00|żółć 😀|t");
+    cluster.ok("merge", "swap", name);
+    assertThat(read(PRODUCTION, read)).hasSize(2).containsOnly("5|2026-07-01 10:00:00|żółć 😀|t");
+  }
+
+  @Test
+  void convertsTimesInTheZoneOfTheSessionThatAsked() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, at timestamp)",
+        "INSERT INTO @ VALUES (1, '2026-07-01 12:00')");
+    run(name, "SET TIME ZONE 'Asia/Tokyo'", "ALTER TABLE @ ALTER at TYPE timestamptz");
+    run(PRODUCTION, "INSERT INTO @ VALUES (2, '2026-07-01 12:00')");
+    cluster.merge(name);
+    assertThat(read(PRODUCTION, "SELECT at AT TIME ZONE 'UTC' FROM @"))
+        .hasSize(2)
+        .containsOnly("2026-07-01 03:00:00");
+  }
+
+  @Test
+  void aCounterNeverGoesBack() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id serial PRIMARY KEY, v int)",
+        "INSERT INTO @ (v) VALUES (1), (2), (3), (4), (5), (6), (7), (8), (9)");
+    long last =
+        Long.parseLong(read(PRODUCTION, "DELETE FROM @ WHERE v = 9 RETURNING id").getFirst());
+    run(
+        name,
+        "ALTER TABLE @ ALTER id TYPE bigint, ALTER v TYPE text",
+        "INSERT INTO @ (v) VALUES ('own')");
+    cluster.merge(name);
+    assertThat(
+            Long.parseLong(
+                read(PRODUCTION, "INSERT INTO @ (v) VALUES ('new') RETURNING id").getFirst()))
+        .isGreaterThan(last);
+    assertThat(read(name, "SELECT v FROM @")).hasSize(10).contains("own", "new");
+  }
+
+  @Test
+  void randomAndTimedDefaultsMergeAsTheBranchShowedThem() throws SQLException {
+    begin("CREATE TABLE @ (id int PRIMARY KEY, v int)", "INSERT INTO @ VALUES (1, 1), (2, 2)");
+    run(
+        name,
+        "ALTER TABLE @ ADD token uuid NOT NULL DEFAULT gen_random_uuid(), ADD at timestamptz DEFAULT now()");
+    List<String> shown = read(name, "SELECT id, token, at FROM @");
+    run(PRODUCTION, "UPDATE @ SET v = 0");
+    cluster.merge(name);
+    assertThat(read(PRODUCTION, "SELECT id, token, at FROM @")).isEqualTo(shown);
+  }
+
+  @Test
+  void aBackfillFollowsProductionUntilTheSwap() throws SQLException {
+    begin("CREATE TABLE @ (id int PRIMARY KEY, v int)", "INSERT INTO @ VALUES (1, 1)");
+    run(name, "ALTER TABLE @ ADD twice int NOT NULL DEFAULT -1 USING v * 2");
+    build(name);
+    run(PRODUCTION, "UPDATE @ SET v = 4");
+    cluster.ok("merge", "swap", name);
+    run(PRODUCTION, "UPDATE @ SET v = 5", "INSERT INTO @ VALUES (2, 2)");
+    assertThat(read(PRODUCTION, "TABLE @")).containsExactly("1|5|8", "2|2|-1");
+    assertThat(read(name, "TABLE @")).containsExactly("1|5|8", "2|2|-1");
+  }
+
+  @Test
+  void aColumnMergedDuringAnotherBuildIsNotLost() throws SQLException {
+    begin("CREATE TABLE @ (id int PRIMARY KEY, v int)", "INSERT INTO @ VALUES (1, 1)");
+    run(name, "ALTER TABLE @ ALTER v TYPE text");
+    build(name);
+    cluster.ok("branch", "create", other);
+    run(other, "ALTER TABLE @ ADD z int USING id + 8");
+    approve(other);
+    cluster.ok("merge", "apply", other, "--no-wait");
+    cluster.ok("merge", "swap", name);
+    cluster.ok("merge", "wait", other);
+    assertThat(read(PRODUCTION, "SELECT v || '!', z FROM @")).containsExactly("1!|9");
+  }
+
+  @Test
+  void aBranchKeepsItsSchemaAndRowsThroughAnotherMergeAndARebase() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, v int, gone text NOT NULL DEFAULT 'default')",
+        "INSERT INTO @ VALUES (1, 1, 'a'), (2, 2, 'b'), (3, 3, 'c')");
+    run(
+        name,
+        "ALTER TABLE @ ADD mine int USING v + 10",
+        "CREATE INDEX ON @ (v)",
+        "UPDATE @ SET v = 20 WHERE id = 2",
+        "DELETE FROM @ WHERE id = 3",
+        "INSERT INTO @ VALUES (9, 9, 'own', 9)");
+    mergeOther(
+        "ALTER TABLE @ ALTER id TYPE bigint, ALTER v TYPE bigint, DROP gone, ADD theirs int DEFAULT 7",
+        "ALTER TABLE @ RENAME v TO w");
+    run(
+        PRODUCTION,
+        "INSERT INTO @ VALUES (4, 4, 0), (5, 5000000000, 0)",
+        "UPDATE @ SET w = w + 100 WHERE id < 4");
+    assertThat(read(name, "TABLE @"))
+        .containsExactly("1|101|default|111", "2|20|b|12", "4|4|default|14", "9|9|own|9");
+    assertThat(cluster.ok("branch", "misfits", name).get("misfits")).hasSize(1);
+    cluster.ok("branch", "verify", name);
+    run(PRODUCTION, "DELETE FROM @ WHERE id = 5");
+    cluster.ok("branch", "wait", name);
+    cluster.ok("branch", "rebase", name);
+    assertThat(read(name, "TABLE @"))
+        .containsExactly("1|101|7|111", "2|20|7|12", "4|4|0|14", "9|9|7|9");
+    assertThat(read(name, "SELECT id FROM @ WHERE w = 20")).containsExactly("2");
+    cluster.merge(name);
+    assertThat(read(PRODUCTION, "TABLE @"))
+        .containsExactly("1|101|7|111", "2|102|7|112", "3|103|7|113", "4|4|0|14");
+  }
+
+  @Test
+  void aBranchHoldsWhenAnotherMergeRewritesValues() throws SQLException {
+    begin("CREATE TABLE @ (id int PRIMARY KEY, v int)", "INSERT INTO @ VALUES (1, 1)");
+    run(name, "ALTER TABLE @ ADD mine int", "INSERT INTO @ VALUES (9, 9, 9)");
+    mergeOther("ALTER TABLE @ ALTER v TYPE bigint USING v * 100");
+    run(PRODUCTION, "INSERT INTO @ VALUES (2, 200)");
+    assertThat(cluster.run("branch", "wait", name).exitCode()).isEqualTo(3);
+    assertThat(cluster.ok("branch", "status", name).get("state").asText())
+        .isEqualTo("needs_rebase");
+    assertThat(cluster.query(name, "TABLE " + name)).containsExactlyInAnyOrder("1|1|null", "9|9|9");
+    cluster.ok("branch", "rebase", name);
+    assertThat(read(name, "TABLE @")).containsExactly("1|100|null", "2|200|null", "9|900|9");
+  }
+
+  @Test
+  void ownRowsOutliveAnotherMergesNewKey() throws SQLException {
+    begin(
+        "CREATE TABLE @ (k int, id int, v int, PRIMARY KEY (k, id))",
+        "INSERT INTO @ VALUES (1, 1, 1), (1, 2, 2), (1, 3, 3)");
+    run(name, "UPDATE @ SET v = 20 WHERE id = 2", "DELETE FROM @ WHERE id = 3");
+    mergeOther("ALTER TABLE @ DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, k)");
+    run(PRODUCTION, "UPDATE @ SET v = v + 100");
+    assertThat(read(name, "TABLE @")).containsExactly("1|1|101", "1|2|20");
+    cluster.ok("branch", "rebase", name);
+    assertThat(read(name, "TABLE @")).containsExactly("1|1|101", "1|2|20");
+  }
+
+  @Test
+  void ownRowsMoveToProductionsTableWhenBothCreatedIt() throws SQLException {
+    String create = "CREATE TABLE @ (id int PRIMARY KEY, v int)";
+    begin();
+    run(name, create, "INSERT INTO @ VALUES (1, 1), (9, 9)");
+    run(PRODUCTION, create, "INSERT INTO @ VALUES (1, 100), (2, 200)");
+    cluster.ok("branch", "rebase", name);
+    assertThat(read(name, "TABLE @")).containsExactly("1|1", "2|200", "9|9");
+  }
+
+  @Test
+  void aConflictAppliesNothing() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, v int)",
+        "CREATE TABLE @_second (id int PRIMARY KEY)",
+        "INSERT INTO @ VALUES (1, 1)",
+        "INSERT INTO @_second VALUES (1)");
+    run(name, "ALTER TABLE @_second ADD fine int", "CREATE INDEX ON @ (v)");
+    approve(name);
+    mergeOther("ALTER TABLE @ DROP v");
+    assertThat(cluster.run("diff", name).json().get("conflicts"))
+        .singleElement()
+        .asString()
+        .contains("which production dropped");
+    assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(3);
+    assertThat(read(PRODUCTION, "TABLE @_second")).containsExactly("1");
+  }
+
+  private void begin(String... statements) throws SQLException {
+    run(PRODUCTION, statements);
+    cluster.ok("branch", "create", name);
+  }
+
+  private void approve(String branch) {
+    cluster.ok("merge", "request", branch);
+    cluster.ok("merge", "approve", branch);
+  }
+
+  private void build(String branch) {
+    approve(branch);
+    cluster.ok("merge", "apply", branch, "--postpone-swap");
+  }
+
+  private void mergeOther(String... edits) throws SQLException {
+    cluster.ok("branch", "create", other);
+    run(other, edits);
+    cluster.merge(other);
+  }
+
+  private void run(String database, String... statements) throws SQLException {
+    cluster.execute(
+        database, Stream.of(statements).map(sql -> sql.replace("@", name)).toArray(String[]::new));
+  }
+
+  private List<String> read(String database, String sql) throws SQLException {
+    if (!database.equals(PRODUCTION)) {
+      cluster.ok("branch", "wait", database);
+    }
+    return cluster.query(database, sql.replace("@", name)).stream().sorted().toList();
+  }
+}
