@@ -10,6 +10,11 @@
   <description>A real PostgreSQL and real clusters for tests</description>
   <dependencies>
     <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-bench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
     </dependency>

@@ -10,6 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -29,6 +32,7 @@ import picocli.CommandLine.ScopeType;
         "Load generated rows, run branch, alter and merge under live writes, and check every row.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
+  private static final int USUAL_SHARDS = 4;
   private static final Duration POLL = Duration.ofMillis(200);
 
   @ParentCommand CommandContext context;
@@ -121,6 +125,72 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Add up the results of the cycle and of every slice, gathered in one folder.")
   int report() throws IOException {
     return Run.report(settings).print(context.json());
+  }
+
+  @Command(
+      name = "peers",
+      description =
+          "Run Anabranch, PostgreSQL's tools and pt-online-schema-change on the same cores, rows and load.")
+  int peers(
+      @Option(
+              names = "--only",
+              paramLabel = "SYSTEM",
+              split = ",",
+              defaultValue = "anabranch,postgresql,mysql",
+              description = "Which to run (default: anabranch,postgresql,mysql).")
+          Set<Peers.Contender> only,
+      @Option(
+              names = "--mysqld",
+              paramLabel = "FILE",
+              defaultValue = "/usr/sbin/mysqld",
+              description = "MySQL's server (default: /usr/sbin/mysqld).")
+          Path mysqld,
+      @Option(
+              names = "--server-cores",
+              paramLabel = "LIST",
+              defaultValue = "",
+              description = "The cores of servers and tools, such as 0-7 (default: all).")
+          String serverCores,
+      @Option(
+              names = "--load-cores",
+              paramLabel = "LIST",
+              defaultValue = "",
+              description = "The cores of the load, such as 8-11 (default: all).")
+          String loadCores)
+      throws IOException {
+    Settings.require(
+        !only.contains(Peers.Contender.MYSQL) || Files.isExecutable(mysqld),
+        mysqld + " is missing: pass --mysqld, or leave mysql out of --only");
+    Peers peers = new Peers(context, settings, serverCores, loadCores);
+    if (only.contains(Peers.Contender.ANABRANCH)) {
+      for (int copies : new TreeSet<>(List.of(1, replicas))) {
+        peers.anabranch(shards == 0 ? USUAL_SHARDS : shards, copies);
+      }
+    }
+    if (only.contains(Peers.Contender.POSTGRESQL)) {
+      peers.postgresql();
+    }
+    if (only.contains(Peers.Contender.MYSQL)) {
+      peers.mysql(mysqld);
+    }
+    return peers.result().print(context.json());
+  }
+
+  @Command(
+      name = "wide",
+      description =
+          "Time COPY, reads, branch commands, long rows, many indexes, many tables and catching up, on a temporary cluster.")
+  int wide(
+      @Option(
+              names = "--launcher",
+              paramLabel = "FILE",
+              defaultValue = "./anabranch",
+              description = "The command whose start-up is timed (default: ./anabranch).")
+          Path launcher)
+      throws IOException {
+    Settings.require(Files.isExecutable(launcher), launcher + " is missing: pass --launcher");
+    shards = shards == 0 ? USUAL_SHARDS : shards;
+    return onCluster(cluster -> new Wide(cluster, settings).run(launcher));
   }
 
   private int onCluster(Step step) throws IOException {

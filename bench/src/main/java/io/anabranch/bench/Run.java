@@ -2,7 +2,9 @@ package io.anabranch.bench;
 
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
+import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
+import io.anabranch.api.config.CommandContext;
 import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.cycle.Cycle;
 import io.anabranch.bench.report.LatencyPlot;
@@ -92,27 +94,44 @@ final class Run {
   Loaded load() {
     long start = System.nanoTime();
     new Loader(cluster.production(), cluster.shards())
-        .load(dataset.parts(), settings.threads, done -> cluster.show("load", done, sliceRows()));
-    return new Loaded(sliceRows(), (System.nanoTime() - start) / 1e9);
+        .load(
+            dataset.parts(),
+            settings.threads,
+            done -> cluster.show("load", done, dataset.sliceRows()));
+    return new Loaded(dataset.sliceRows(), (System.nanoTime() - start) / 1e9);
   }
 
-  private long sliceRows() {
-    return dataset.parts().stream().mapToLong(Dataset.Part::rows).sum();
+  static Path sliceLog(Settings settings, int slice) {
+    return settings.out.resolve(SLICE + slice + ".hlog");
   }
 
   /** Writes and reads this slice while other work runs, then checks all of it. */
   Report.Slice traffic(Meanwhile meanwhile) throws IOException {
-    Database production = cluster.production();
+    return traffic(cluster.production(), cluster.shards(), settings, cluster.progress(), meanwhile);
+  }
+
+  /** Does the same on any database. */
+  static Report.Slice traffic(
+      Database production,
+      int shards,
+      Settings settings,
+      CommandContext.Progress progress,
+      Meanwhile meanwhile)
+      throws IOException {
+    Dataset dataset = settings.dataset();
     List<Ledger> ledgers = dataset.parts().stream().map(Ledger::new).toList();
     Checker checker =
-        new Checker(production, settings.threads, done -> cluster.show("check", done, sliceRows()));
+        new Checker(
+            production,
+            settings.threads,
+            done -> progress.update("check", done, dataset.sliceRows(), Operation.Unit.ROWS));
     if (settings.reuse && checker.adopt(ledgers).wrong() > 0) {
       throw new ApiException(
           Problem.Kind.REFUSED,
           "the tables do not hold the benchmark's rows; give --rows and --side-tables as when they were loaded");
     }
-    LatencyLog log = new LatencyLog(settings.out.resolve(SLICE + settings.slice + ".hlog"));
-    Traffic traffic = new Traffic(production, ledgers, settings.mix(cluster.shards()), log);
+    LatencyLog log = new LatencyLog(sliceLog(settings, settings.slice));
+    Traffic traffic = new Traffic(production, ledgers, settings.mix(shards), log);
     try (log;
         traffic) {
       meanwhile.run();
@@ -142,7 +161,7 @@ final class Run {
     List<Path> logs = new ArrayList<>(List.of(settings.out.resolve(CYCLE + ".hlog")));
     for (int slice = 0; slice < settings.slices; slice++) {
       slices.add(read(Report.Slice.class, settings.out.resolve(SLICE + slice + ".json")));
-      logs.add(settings.out.resolve(SLICE + slice + ".hlog"));
+      logs.add(sliceLog(settings, slice));
     }
     LatencySeries series = LatencySeries.of("Anabranch", cycle.phases(), logs);
     Files.writeString(settings.out.resolve("latency.csv"), series.csv());

@@ -119,6 +119,14 @@ final class Settings {
   List<String> gateways = new ArrayList<>();
 
   @Option(
+      names = "--backlog",
+      paramLabel = "N",
+      scope = ScopeType.INHERIT,
+      description =
+          "The transactions that peers and wide have a replica catch up on (default: 500000).")
+  int backlog = 500_000;
+
+  @Option(
       names = "--reuse",
       scope = ScopeType.INHERIT,
       description =

@@ -22,7 +22,7 @@ public record Dataset(long rows, int sideTables, int slice, int slices) {
       return (end - first) * Charge.PER_ACCOUNT;
     }
 
-    List<Part> split(int accounts) {
+    public List<Part> split(int accounts) {
       return LongStream.iterate(first, from -> from < end, from -> from + accounts)
           .mapToObj(from -> new Part(table, from, Math.min(from + accounts, end)))
           .toList();
@@ -42,6 +42,10 @@ public record Dataset(long rows, int sideTables, int slice, int slices) {
                 ? part(MAIN_TABLE, accounts)
                 : part(sideTable(number), Math.max(accounts / SIDE_TABLE_RATIO, slices)))
         .toList();
+  }
+
+  public long sliceRows() {
+    return parts().stream().mapToLong(Part::rows).sum();
   }
 
   private Part part(String table, long accounts) {

@@ -1,14 +1,15 @@
 package io.anabranch.testkit.cluster;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
-import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+
 /** Runs the real command line as a process of its own, from the classes of the running test. */
 public final class CommandLine {
   private static final Duration PATIENCE = Duration.ofMinutes(6);
@@ -17,7 +18,14 @@ public final class CommandLine {
 
   /** Prepares a command, for a test that needs the process itself. */
   public static ProcessBuilder prepare(Map<String, String> environment, List<String> arguments) {
-    var command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "io.anabranch.cli.Main"));
+    var command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "io.anabranch.cli.Main"));
     command.addAll(arguments);
     var builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(name -> name.startsWith("ANABRANCH_"));
@@ -45,8 +53,14 @@ public final class CommandLine {
   }
 
   private static CompletableFuture<String> drain(java.io.InputStream stream) {
-    return CompletableFuture.supplyAsync(() -> {
-      try (stream) { return new String(stream.readAllBytes(), StandardCharsets.UTF_8); } catch (IOException e) { throw new UncheckedIOException(e); }
-    }, Thread.ofPlatform().daemon()::start);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (stream) {
+            return new String(stream.readAllBytes(), StandardCharsets.UTF_8);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread.ofPlatform().daemon()::start);
   }
 }

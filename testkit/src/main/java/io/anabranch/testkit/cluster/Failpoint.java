@@ -1,12 +1,14 @@
 package io.anabranch.testkit.cluster;
 
-import io.anabranch.base.DurableFiles;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.charset.StandardCharsets;
 import static org.awaitility.Awaitility.await;
+
+import io.anabranch.base.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
 /** A step at which the first node to reach it will crash or freeze. Closing it thaws the node. */
 public final class Failpoint implements AutoCloseable {
   private final Path armed;
@@ -20,10 +22,17 @@ public final class Failpoint implements AutoCloseable {
 
   /** Returns the process that got there. */
   public long awaitReached() {
-    return Long.parseLong(await("failpoint " + armed.getFileName()).atMost(TestCluster.PATIENCE).pollInterval(Duration.ofMillis(10)).until(() -> Files.exists(reached) ? Files.readString(reached) : "", text -> text.matches("\\d+")));
+    return Long.parseLong(
+        await("failpoint " + armed.getFileName())
+            .atMost(TestCluster.PATIENCE)
+            .pollInterval(Duration.ofMillis(10))
+            .until(
+                () -> Files.exists(reached) ? Files.readString(reached) : "",
+                text -> text.matches("\\d+")));
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     Files.deleteIfExists(armed);
     Files.deleteIfExists(reached);
   }

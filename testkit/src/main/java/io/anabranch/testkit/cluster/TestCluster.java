@@ -1,25 +1,27 @@
 package io.anabranch.testkit.cluster;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import io.anabranch.base.DurableFiles;
-import java.time.Duration;
-import io.anabranch.base.Failpoints;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import static org.awaitility.Awaitility.await;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Failpoints;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
 /**
  * A cluster of real processes, driven as a user would drive it: by the command line and by SQL.
  * Closing it kills the nodes, deletes their data, and keeps their logs under {@code
@@ -34,28 +36,51 @@ public final class TestCluster implements AutoCloseable {
   private final PortRange ports = PortRange.claim();
   private final Map<String, URI> urls = new ConcurrentHashMap<>();
 
-  private TestCluster() throws IOException { Runtime.getRuntime().addShutdownHook(new Thread(this::close)); }
+  private TestCluster() throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
 
   /** Starts a cluster with more options for {@code up}, such as {@code --log-retention 1MB}. */
   public static TestCluster start(int shards, int replicas, String... options) throws IOException {
     var cluster = new TestCluster();
-    var up = Stream.of("up", "--shards", "" + shards, "--replicas", "" + replicas, "--port", "" + cluster.ports.first(), "--memory", "768MB");
+    var up =
+        Stream.of(
+            "up",
+            "--shards",
+            "" + shards,
+            "--replicas",
+            "" + replicas,
+            "--port",
+            "" + cluster.ports.first(),
+            "--memory",
+            "768MB");
     cluster.ok(Stream.concat(up, Stream.of(options)).toArray(String[]::new));
     return cluster;
   }
 
-  public Path folder() { return folder; }
+  public Path folder() {
+    return folder;
+  }
 
   /** Returns what points the command line at this cluster. */
-  public Map<String, String> environment() { return Map.of("ANABRANCH_DIR", folder.toString(), Failpoints.FOLDER_VARIABLE, failpoints.toString()); }
+  public Map<String, String> environment() {
+    return Map.of(
+        "ANABRANCH_DIR", folder.toString(), Failpoints.FOLDER_VARIABLE, failpoints.toString());
+  }
 
   /** Runs a command with {@code --json}. */
-  public Outcome run(String... arguments) { return CommandLine.run(environment(), Stream.concat(Stream.of(arguments), Stream.of("--json")).toList()); }
+  public Outcome run(String... arguments) {
+    return CommandLine.run(
+        environment(), Stream.concat(Stream.of(arguments), Stream.of("--json")).toList());
+  }
 
   /** Runs a command that must succeed, and returns its answer. */
   public JsonNode ok(String... arguments) {
     Outcome outcome = run(arguments);
-    if (outcome.exitCode() != 0) { throw new AssertionError(List.of(arguments) + " gave " + outcome + "; logs will be in " + keptLogs()); }
+    if (outcome.exitCode() != 0) {
+      throw new AssertionError(
+          List.of(arguments) + " gave " + outcome + "; logs will be in " + keptLogs());
+    }
     return outcome.json();
   }
 
@@ -66,80 +91,135 @@ public final class TestCluster implements AutoCloseable {
     return ok("merge", "apply", branch);
   }
 
-  public URI url(String database) { return urls.computeIfAbsent(database, _ -> URI.create(ok("url", database).get("url").asText())); }
+  public URI url(String database) {
+    return urls.computeIfAbsent(database, _ -> URI.create(ok("url", database).get("url").asText()));
+  }
 
-  public Connection connect(String database) throws SQLException { return connect(url(database)); }
+  public Connection connect(String database) throws SQLException {
+    return connect(url(database));
+  }
 
   public static Connection connect(URI url) throws SQLException {
     String[] user = url.getUserInfo().split(":", 2);
-    return DriverManager.getConnection("jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + (url.getQuery() == null ? "" : "?" + url.getQuery()), user[0], user[1]);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://"
+            + url.getHost()
+            + ":"
+            + url.getPort()
+            + url.getPath()
+            + (url.getQuery() == null ? "" : "?" + url.getQuery()),
+        user[0],
+        user[1]);
   }
 
   public void execute(String database, String... statements) throws SQLException {
-    try (var connection = connect(database); var statement = connection.createStatement()) {
-      for (String sql : statements) { statement.execute(sql); }
+    try (var connection = connect(database);
+        var statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
     }
   }
 
   /** Returns each row as its values with {@code |} between them. */
   public List<String> query(String database, String sql) throws SQLException {
-    try (var connection = connect(database); var statement = connection.createStatement(); var result = statement.executeQuery(sql)) {
+    try (var connection = connect(database);
+        var statement = connection.createStatement();
+        var result = statement.executeQuery(sql)) {
       var rows = new ArrayList<String>();
       while (result.next()) {
         var row = new java.util.StringJoiner("|");
-        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) { row.add(result.getString(column)); }
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
         rows.add(row.toString());
       }
       return rows;
     }
   }
 
-  public List<NodeStatus> nodes() { return ok("status").get("nodes").valueStream().map(NodeStatus::of).toList(); }
+  public List<NodeStatus> nodes() {
+    return ok("status").get("nodes").valueStream().map(NodeStatus::of).toList();
+  }
 
   /** Waits for a leader. The cluster is production, branch, or control with shard 0. */
   public NodeStatus leader(String cluster, int shard) {
-    return await("a leader").atMost(PATIENCE).until(() -> nodes().stream().filter(node -> node.cluster().equals(cluster) && node.leads().contains(shard)).findFirst(), Optional::isPresent).orElseThrow();
+    return await("a leader")
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                nodes().stream()
+                    .filter(node -> node.cluster().equals(cluster) && node.leads().contains(shard))
+                    .findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   /** Sends SIGKILL to a node, and waits until it is dead. */
-  public void kill(NodeStatus node) { kill(process -> process.pid() == node.pid()); }
+  public void kill(NodeStatus node) {
+    kill(process -> process.pid() == node.pid());
+  }
 
-  public void killAll() { kill(_ -> true); }
+  public void killAll() {
+    kill(_ -> true);
+  }
 
-  public void pause(NodeStatus node) { signal("STOP", node); }
+  public void pause(NodeStatus node) {
+    signal("STOP", node);
+  }
 
-  public void resume(NodeStatus node) { signal("CONT", node); }
+  public void resume(NodeStatus node) {
+    signal("CONT", node);
+  }
 
   /** Starts the nodes that are dead, and waits until all have caught up. */
-  public void up() { ok("up"); }
+  public void up() {
+    ok("up");
+  }
 
-  public Failpoint crashAt(String name) throws IOException { return new Failpoint(failpoints, name, "crash"); }
+  public Failpoint crashAt(String name) throws IOException {
+    return new Failpoint(failpoints, name, "crash");
+  }
 
   /** Freezes the thread that reaches the point; {@link #pause} freezes the rest of its process. */
-  public Failpoint freezeAt(String name) throws IOException { return new Failpoint(failpoints, name, "freeze"); }
+  public Failpoint freezeAt(String name) throws IOException {
+    return new Failpoint(failpoints, name, "freeze");
+  }
 
-  @Override public synchronized void close() {
-    if (!Files.exists(folder)) { return; }
+  @Override
+  public synchronized void close() {
+    if (!Files.exists(folder)) {
+      return;
+    }
     killAll();
     try (ports) {
       Files.createDirectories(keptLogs());
-      for (Path log : list("logs")) { Files.copy(log, keptLogs().resolve(log.getFileName())); }
+      for (Path log : list("logs")) {
+        Files.copy(log, keptLogs().resolve(log.getFileName()));
+      }
       DurableFiles.delete(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private Path keptLogs() { return Path.of("target", "cluster-logs").resolve(folder.getFileName()).toAbsolutePath(); }
+  private Path keptLogs() {
+    return Path.of("target", "cluster-logs").resolve(folder.getFileName()).toAbsolutePath();
+  }
 
   private void kill(Predicate<ProcessHandle> chosen) {
     List<ProcessHandle> victims = processes().filter(chosen).toList();
     victims.forEach(ProcessHandle::destroyForcibly);
-    await("the nodes' exit").atMost(PATIENCE).pollInterval(Duration.ofMillis(10)).until(() -> victims.stream().noneMatch(this::isOurs));
+    await("the nodes' exit")
+        .atMost(PATIENCE)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> victims.stream().noneMatch(this::isOurs));
   }
 
   private void signal(String signal, NodeStatus node) {
-    if (processes().noneMatch(process -> process.pid() == node.pid())) { throw new AssertionError(node + " is not running"); }
+    if (processes().noneMatch(process -> process.pid() == node.pid())) {
+      throw new AssertionError(node + " is not running");
+    }
     try {
       new ProcessBuilder("sh", "-c", "kill -" + signal + " " + node.pid()).start().onExit().join();
     } catch (IOException e) {
@@ -150,17 +230,32 @@ public final class TestCluster implements AutoCloseable {
   private Stream<ProcessHandle> processes() {
     try {
       var pids = new ArrayList<String>();
-      for (Path file : list("run")) { pids.add(Files.readString(file).strip()); }
-      return pids.stream().filter(pid -> !pid.isEmpty()).flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream()).filter(this::isOurs);
+      for (Path file : list("run")) {
+        pids.add(Files.readString(file).strip());
+      }
+      return pids.stream()
+          .filter(pid -> !pid.isEmpty())
+          .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)).stream())
+          .filter(this::isOurs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private boolean isOurs(ProcessHandle process) { return process.info().commandLine().filter(line -> line.contains(folder.getFileName().toString())).isPresent(); }
+  private boolean isOurs(ProcessHandle process) {
+    return process
+        .info()
+        .commandLine()
+        .filter(line -> line.contains(folder.getFileName().toString()))
+        .isPresent();
+  }
 
   private List<Path> list(String name) throws IOException {
-    if (!Files.exists(folder.resolve(name))) { return List.of(); }
-    try (Stream<Path> files = Files.list(folder.resolve(name))) { return files.toList(); }
+    if (!Files.exists(folder.resolve(name))) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder.resolve(name))) {
+      return files.toList();
+    }
   }
 }

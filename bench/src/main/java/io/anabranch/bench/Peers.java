@@ -1,0 +1,325 @@
+package io.anabranch.bench;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.anabranch.api.Json;
+import io.anabranch.api.Operation;
+import io.anabranch.api.config.CommandContext;
+import io.anabranch.bench.cycle.Backlog;
+import io.anabranch.bench.cycle.Cluster;
+import io.anabranch.bench.cycle.OpenTransaction;
+import io.anabranch.bench.cycle.Timeline;
+import io.anabranch.bench.cycle.Timeline.Role;
+import io.anabranch.bench.peers.MysqlServer;
+import io.anabranch.bench.peers.PostgresServer;
+import io.anabranch.bench.peers.Programs;
+import io.anabranch.bench.report.LatencyPlot;
+import io.anabranch.bench.report.LatencySeries;
+import io.anabranch.bench.report.PhaseReport;
+import io.anabranch.bench.report.Printable;
+import io.anabranch.bench.report.Report;
+import io.anabranch.bench.workload.Database;
+import io.anabranch.bench.workload.Dataset;
+import io.anabranch.bench.workload.Loader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Runs Anabranch and its packaged peers one after another, on the same cores, rows and load. */
+final class Peers {
+  private static final List<String> POSTGRES_TUNING =
+      List.of(
+          "shared_buffers=8GB",
+          "maintenance_work_mem=2GB",
+          "max_parallel_maintenance_workers=7",
+          "max_worker_processes=16",
+          "max_wal_size=4GB",
+          "wal_level=logical",
+          "max_connections=300",
+          "wal_retrieve_retry_interval=50ms");
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** The pause between two jobs, so that the first's backlog is not charged to the second. */
+  private static final Duration SETTLE = Duration.ofSeconds(5);
+
+  /** The systems that can be compared. */
+  enum Contender {
+    ANABRANCH,
+    POSTGRESQL,
+    MYSQL
+  }
+
+  /**
+   * One system's run.
+   *
+   * @param catchUpPerSecond the changes a second, for each shard, at which a backlog was applied,
+   *     or 0
+   */
+  record Entry(String system, List<PhaseReport> phases, long catchUpPerSecond, Report.Slice load) {}
+
+  /** All the runs. */
+  record Comparison(List<Entry> systems) implements Printable {
+    @Override
+    public String text() {
+      return systems.stream()
+          .map(entry ->
+              entry.system
+                  + "\n"
+                  + PhaseReport.table(entry.phases)
+                  + (entry.catchUpPerSecond == 0
+                      ? ""
+                      : String.format(
+                          Locale.ROOT,
+                          "Caught up a backlog at %,d changes/s for each shard.%n",
+                          entry.catchUpPerSecond))
+                  + entry.load.text())
+          .collect(Collectors.joining("\n"));
+    }
+
+    @Override
+    public int exitCode() {
+      return systems.stream().mapToInt(entry -> entry.load.exitCode()).max().orElse(0);
+    }
+  }
+
+  private final CommandContext context;
+  private final Settings settings;
+  private final Dataset dataset;
+  private final Backlog backlog;
+  private final String serverCores;
+  private final String loadCores;
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<LatencySeries> plots = new ArrayList<>();
+
+  Peers(CommandContext context, Settings settings, String serverCores, String loadCores)
+      throws IOException {
+    Settings.require(
+        serverCores.isEmpty() == loadCores.isEmpty(),
+        "give both --server-cores and --load-cores, or neither");
+    Settings.require(
+        settings.slices == 1 && !settings.reuse && settings.gateways.isEmpty(),
+        "peers starts its own servers on this machine");
+    this.context = context;
+    this.settings = settings;
+    this.serverCores = serverCores;
+    this.loadCores = loadCores;
+    dataset = settings.dataset();
+    backlog = new Backlog(dataset.parts().getFirst(), settings.backlog);
+    Files.createDirectories(settings.out);
+    moveTo(loadCores);
+  }
+
+  /** Moves this process, and with it the processes that it starts from now on. */
+  private static void moveTo(String cores) {
+    if (!cores.isEmpty()) {
+      Programs.run(
+          new ProcessBuilder(
+              "taskset", "-a", "-p", "-c", cores, Long.toString(ProcessHandle.current().pid())));
+    }
+  }
+
+  void anabranch(int shards, int replicas) throws IOException {
+    moveTo(serverCores);
+    try (var temporary = context.startTemporary(shards, replicas, replicas);
+        var progress = context.progress()) {
+      moveTo(loadCores);
+      Cluster cluster = new Cluster(temporary.client(), progress, List.of());
+      Run run = new Run(cluster, settings);
+      run.prepare();
+      run.load();
+      List<Timeline.Phase> phases = new ArrayList<>();
+      Report.Slice load = run.traffic(() -> phases.addAll(run.cycle().phases()));
+      cluster.createBranch("backlog");
+      double seconds = backlog.catchUp(cluster, "backlog");
+      add(
+          "Anabranch, %d shards, %d replica(s)".formatted(shards, replicas),
+          phases,
+          phases.size(),
+          backlog.changes() / seconds / shards,
+          load);
+    }
+  }
+
+  void postgresql() throws IOException {
+    try (var server = new PostgresServer(serverCores, POSTGRES_TUNING);
+        var subscriber = new PostgresServer(serverCores, POSTGRES_TUNING);
+        var progress = context.progress()) {
+      Database source = server.database();
+      Database replica = subscriber.database();
+      source.execute(dataset.definition());
+      new Loader(source, 1)
+          .load(
+              dataset.parts(),
+              settings.threads,
+              done ->
+                  progress.update("load PostgreSQL", done, dataset.rows(), Operation.Unit.ROWS));
+      source.execute(
+          "CREATE EXTENSION pg_repack",
+          "CREATE PUBLICATION everything FOR TABLE charges",
+          "VACUUM ANALYZE",
+          "CHECKPOINT");
+      Runnable repack =
+          () ->
+              server.run(
+                  "pg_repack",
+                  "--table=charges",
+                  "--no-order",
+                  "--no-analyze",
+                  "--jobs=2",
+                  "postgres");
+      Timeline timeline = new Timeline(phase -> progress.update(phase, 0, 0, Operation.Unit.ROWS));
+      Report.Slice load =
+          Run.traffic(
+              source,
+              1,
+              settings,
+              progress,
+              () -> {
+                timeline.idle(settings.warmUp(), settings.idle());
+                job(timeline, "pg_repack", repack);
+                jobWithOpenTransactions(timeline, "pg_repack", source, repack);
+                job(
+                    timeline,
+                    "pg_basebackup",
+                    () ->
+                        server.run(
+                            "pg_basebackup",
+                            "-D",
+                            "backup",
+                            "-c",
+                            "fast",
+                            "-X",
+                            "stream",
+                            "--no-manifest"));
+                job(timeline, "logical sync", () -> subscribe(replica, server.url()));
+              });
+      add("PostgreSQL", timeline.phases(), 2, backlog.changes() / catchUp(source, replica), load);
+    }
+  }
+
+  /** The secondary index is built after the copy, which is the faster way. */
+  private static void subscribe(Database replica, String sourceUrl) {
+    List<String> definition = Dataset.definition(Dataset.MAIN_TABLE);
+    replica.execute(
+        definition.getFirst(),
+        "CREATE SUBSCRIPTION everything CONNECTION '"
+            + sourceUrl
+            + "' PUBLICATION everything WITH (binary = true)");
+    awaitRow(replica, "SELECT count(*) FROM pg_subscription_rel WHERE srsubstate = 'r'");
+    replica.execute(definition.getLast());
+  }
+
+  private double catchUp(Database source, Database replica) {
+    replica.execute("ALTER SUBSCRIPTION everything DISABLE");
+    awaitRow(replica, "SELECT count(*) FROM pg_stat_subscription WHERE pid IS NULL");
+    backlog.write(source);
+    source.execute("INSERT INTO charges (account_id, charge_id) VALUES (-1, 0)");
+    long start = System.nanoTime();
+    replica.execute("ALTER SUBSCRIPTION everything ENABLE");
+    awaitRow(replica, "SELECT count(*) FROM charges WHERE account_id = -1");
+    double seconds = (System.nanoTime() - start) / 1e9;
+    backlog.check(source, replica);
+    return seconds;
+  }
+
+  private static void awaitRow(Database database, String count) {
+    database.call(connection -> {
+      long deadline = System.nanoTime() + Duration.ofHours(1).toNanos();
+      while (Database.number(connection, count) == 0) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException("logical replication made no headway in an hour");
+        }
+        sleepUninterruptibly(POLL);
+      }
+      return true;
+    });
+  }
+
+  void mysql(Path mysqld) throws IOException {
+    try (var server = new MysqlServer(mysqld, serverCores);
+        var progress = context.progress()) {
+      Database database = server.database();
+      database.execute(
+          dataset.definition().stream().map(sql -> sql.replace("timestamp", "datetime")).toList());
+      new Loader(database, 1, server::copy)
+          .load(
+              dataset.parts(),
+              settings.threads,
+              done -> progress.update("load MySQL", done, dataset.rows(), Operation.Unit.ROWS));
+      Timeline timeline = new Timeline(phase -> progress.update(phase, 0, 0, Operation.Unit.ROWS));
+      Report.Slice load =
+          Run.traffic(
+              database,
+              1,
+              settings,
+              progress,
+              () -> {
+                timeline.idle(settings.warmUp(), settings.idle());
+                job(
+                    timeline,
+                    "pt-osc",
+                    () ->
+                        server.alterOnline(
+                            Dataset.MAIN_TABLE,
+                            "MODIFY amount_cents bigint, ADD tax_cents bigint GENERATED ALWAYS AS (amount_cents DIV 5) STORED, DROP INDEX charges_by_invoice, ADD INDEX charges_by_status (account_id, status, invoice_id)"));
+                jobWithOpenTransactions(
+                    timeline,
+                    "pt-osc",
+                    database,
+                    () -> server.alterOnline(Dataset.MAIN_TABLE, "ENGINE=InnoDB"));
+              });
+      add("MySQL", timeline.phases(), 2, 0, load);
+    }
+  }
+
+  private void job(Timeline timeline, String name, Runnable work) {
+    timeline.run(name, Role.OTHER, dataset.rows(), work);
+    sleepUninterruptibly(SETTLE);
+  }
+
+  /**
+   * A peer's swap cannot be postponed, so one long transaction follows another until it is done.
+   */
+  private static void jobWithOpenTransactions(
+      Timeline timeline, String name, Database database, Runnable work) {
+    timeline.run(
+        name + ", open transactions",
+        Role.OTHER,
+        0,
+        () -> {
+          OpenTransaction first = new OpenTransaction(database);
+          CompletableFuture<Void> job = CompletableFuture.runAsync(work);
+          first.finish();
+          while (!job.isDone()) {
+            new OpenTransaction(database).finish();
+          }
+          job.join();
+        });
+    sleepUninterruptibly(SETTLE);
+  }
+
+  private void add(
+      String system,
+      List<Timeline.Phase> phases,
+      int plotted,
+      double catchUpPerSecond,
+      Report.Slice load)
+      throws IOException {
+    List<Path> logs = List.of(Run.sliceLog(settings, 0));
+    entries.add(
+        new Entry(system, PhaseReport.of(phases, logs), Math.round(catchUpPerSecond), load));
+    plots.add(LatencySeries.of(system, phases.subList(0, plotted), logs));
+    Files.writeString(settings.out.resolve("peers.svg"), LatencyPlot.svg(plots));
+    Files.writeString(settings.out.resolve("peers.json"), Json.write(result()));
+  }
+
+  Comparison result() {
+    return new Comparison(List.copyOf(entries));
+  }
+}

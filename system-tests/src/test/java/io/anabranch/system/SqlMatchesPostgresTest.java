@@ -1,0 +1,251 @@
+package io.anabranch.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.JDBCType;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs the same statements on a cluster and on a real PostgreSQL, and compares column names and
+ * types, rows, counts and SQLSTATEs. Rows are compared in order only under ORDER BY.
+ */
+class SqlMatchesPostgresTest {
+  private static TestCluster cluster;
+  private static Postgres postgres;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(3, 1);
+    postgres = Postgres.start();
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+    postgres.close();
+  }
+
+  /** A script has a statement on each line. */
+  @ParameterizedTest
+  @ValueSource(strings = {"expressions", "types", "statements"})
+  void scripts(String name) throws IOException, SQLException {
+    try (var script = SqlMatchesPostgresTest.class.getResourceAsStream("/sql/" + name + ".sql")) {
+      compare(
+          new String(script.readAllBytes(), StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> !line.isBlank() && !line.startsWith("--"))
+              .toList());
+    }
+  }
+
+  /** Random conditions on keys and indexes, where a wrong range would lose rows unnoticed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void randomQueriesAndWrites(int seed) throws SQLException {
+    RandomSql random = new RandomSql("random_" + seed, seed);
+    compare(
+        Stream.concat(random.setUp().stream(), Stream.generate(random::statement).limit(700))
+            .toList());
+  }
+
+  private static void compare(List<String> statements) throws SQLException {
+    List<String> differences = new ArrayList<>();
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
+        Connection theirs = postgres.connect()) {
+      for (String sql : statements) {
+        String expected = answer(theirs, sql);
+        String actual = answer(ours, sql);
+        if (!actual.equals(expected)) {
+          differences.add(sql + "\n  gave " + actual + "\n  not  " + expected + "\n");
+        }
+      }
+    }
+    assertThat(statements).isNotEmpty();
+    assertThat(differences).isEmpty();
+  }
+
+  private static String answer(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      return statement.execute(sql)
+          ? rows(statement.getResultSet(), sql.contains("ORDER BY"))
+          : "count " + statement.getUpdateCount();
+    } catch (SQLException e) {
+      return "error " + e.getSQLState();
+    }
+  }
+
+  private static String rows(ResultSet result, boolean ordered) throws SQLException {
+    ResultSetMetaData shape = result.getMetaData();
+    List<String> columns = new ArrayList<>();
+    for (int i = 1; i <= shape.getColumnCount(); i++) {
+      columns.add(shape.getColumnLabel(i) + ":" + JDBCType.valueOf(shape.getColumnType(i)));
+    }
+    List<String> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> values = new ArrayList<>();
+      for (int i = 1; i <= columns.size(); i++) {
+        values.add(result.getString(i));
+      }
+      rows.add(values.toString());
+    }
+    return columns + " " + (ordered ? rows : rows.stream().sorted().toList());
+  }
+
+  /** Draws from small domains, so that values often meet each other and the edges of ranges. */
+  private static final class RandomSql {
+    private static final Map<String, List<String>> VALUES =
+        Map.of(
+            "k", List.of("-300", "-1", "0", "1", "2", "255", "256"),
+            "t", List.of("''", "'a'", "'a '", "'ab'", "'b'", "'é'"),
+            "i", List.of("NULL", "-32768", "0", "3", "4", "32767"),
+            "n", List.of("NULL", "-1.5", "0", "0.25", "3", "3.00", "100"),
+            "c", List.of("NULL", "''", "'a'", "'a '", "'ab'"),
+            "d", List.of("NULL", "'1999-12-31'", "'2000-01-01'", "'2024-02-29'", "'infinity'"));
+    private static final List<String> COLUMNS = List.of("k", "t", "i", "n", "c", "d");
+    private static final List<String> NUMBERS = List.of("k", "i", "n");
+    private static final List<String> OTHER_NUMBERS =
+        List.of("2.5", "3.0", "0.251", "5000000000", "-5000000000", "3::float8", "1::bigint");
+
+    private final String table;
+    private final SplittableRandom random;
+
+    RandomSql(String table, int seed) {
+      this.table = table;
+      random = new SplittableRandom(seed);
+    }
+
+    List<String> setUp() {
+      List<String> statements =
+          new ArrayList<>(
+              List.of(
+                  "CREATE TABLE "
+                      + table
+                      + " (k int, t varchar(4), i smallint, n numeric(6,2), c char(3), d date, PRIMARY KEY (k, t))"));
+      for (String index :
+          List.of(
+              "(k, i DESC, n)",
+              "(n NULLS FIRST)",
+              "(c, d DESC NULLS LAST)",
+              "(d) WHERE i > 0",
+              "((i % 2), t)")) {
+        statements.add("CREATE INDEX ON " + table + " " + index);
+      }
+      Stream.generate(this::upsert).limit(60).forEach(statements::add);
+      return statements;
+    }
+
+    String statement() {
+      String from = " FROM " + table + " WHERE " + condition(2);
+      return switch (random.nextInt(12)) {
+        case 0, 1 -> upsert();
+        case 2 ->
+            "UPDATE "
+                + table
+                + " SET "
+                + assignment(oneOf(COLUMNS.subList(2, 6)))
+                + " WHERE "
+                + condition(1)
+                + " RETURNING *";
+        case 3 -> "DELETE" + from + " AND " + assignment("k") + " AND " + assignment("i");
+        case 4 -> "SELECT count(*), count(DISTINCT i), sum(i), avg(n), min(t), max(d)" + from;
+        case 5 ->
+            "SELECT "
+                + oneOf(COLUMNS)
+                + ", count(*), sum(n)"
+                + from
+                + " GROUP BY 1 HAVING count(*) > 1 ORDER BY 1"
+                + direction();
+        case 6, 7 ->
+            "SELECT *"
+                + from
+                + " ORDER BY "
+                + oneOf(COLUMNS)
+                + direction()
+                + ", k"
+                + direction()
+                + ", t LIMIT "
+                + random.nextInt(8)
+                + " OFFSET "
+                + random.nextInt(3);
+        default -> "SELECT *" + from;
+      };
+    }
+
+    private String upsert() {
+      return "INSERT INTO "
+          + table
+          + COLUMNS.stream().map(this::value).collect(Collectors.joining(", ", " VALUES (", ")"))
+          + " ON CONFLICT (k, t) DO UPDATE SET i = excluded.i, n = excluded.n";
+    }
+
+    private String assignment(String column) {
+      return column + " = " + value(column);
+    }
+
+    private String condition(int depth) {
+      String column = oneOf(COLUMNS);
+      return switch (random.nextInt(depth == 0 ? 8 : 16)) {
+        case 0 -> column + oneOf(List.of(" IS NULL", " IS NOT NULL"));
+        case 1 ->
+            column
+                + oneOf(List.of(" IN (", " NOT IN ("))
+                + probe(column)
+                + ", "
+                + probe(column)
+                + ", "
+                + probe(column)
+                + ")";
+        case 2 -> column + " BETWEEN " + probe(column) + " AND " + probe(column);
+        case 3 -> probe(column) + comparison() + column;
+        case 4 -> oneOf(List.of("t LIKE 'a%'", "i % 2 = 1", "i > 0", assignment("k")));
+        case 5, 6, 7 -> column + comparison() + probe(column);
+        case 8 -> "NOT (" + condition(depth - 1) + ")";
+        case 9, 10 -> "(" + condition(depth - 1) + " OR " + condition(depth - 1) + ")";
+        default -> condition(depth - 1) + " AND " + condition(depth - 1);
+      };
+    }
+
+    private String comparison() {
+      return " "
+          + oneOf(List.of("=", "=", "=", "<", "<=", ">", ">=", "<>", "IS DISTINCT FROM"))
+          + " ";
+    }
+
+    private String direction() {
+      return oneOf(List.of("", " DESC", " NULLS FIRST", " DESC NULLS LAST"));
+    }
+
+    private String probe(String column) {
+      return (NUMBERS.contains(column) && random.nextInt(4) == 0)
+          ? oneOf(OTHER_NUMBERS)
+          : value(column);
+    }
+
+    private String value(String column) {
+      return oneOf(VALUES.get(column));
+    }
+
+    private String oneOf(List<String> choices) {
+      return choices.get(random.nextInt(choices.size()));
+    }
+  }
+}
