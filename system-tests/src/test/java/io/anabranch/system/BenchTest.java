@@ -3,10 +3,10 @@ package io.anabranch.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.bench.workload.Checker;
+import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
+import io.anabranch.bench.workload.Ledger;
 import io.anabranch.bench.workload.Loader;
-import io.anabranch.shard.role.Database;
-import io.anabranch.store.tree.Ledger;
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;

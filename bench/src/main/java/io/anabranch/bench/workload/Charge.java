@@ -47,6 +47,8 @@ public record Charge(
       List.of(
           "CNSHA", "SGSIN", "NLRTM", "USLAX", "DEHAM", "BEANR", "KRPUS", "AEJEA", "USNYC", "HKHKG",
           "ESVLC", "GBFXT", "BRSSZ", "INNSA", "JPTYO", "ZADUR");
+  private static final List<String> CONTAINER_OWNERS =
+      List.of("MSKU", "MSCU", "CMAU", "HLXU", "TGHU", "OOLU");
   private static final LocalDateTime FIRST_CHARGE = LocalDateTime.of(2023, 1, 1, 0, 0);
   private static final int CHARGES_PER_INVOICE = 8;
   private static final int SECONDS_BETWEEN_CHARGES = 600_000;
@@ -60,7 +62,10 @@ public record Charge(
             + "-"
             + PORTS.get(random.nextInt(PORTS.size()))
             + " BL"
-            + random.nextInt(100_000_000, 1_000_000_000);
+            + random.nextInt(100_000_000, 1_000_000_000)
+            + " "
+            + CONTAINER_OWNERS.get(skewed(random, CONTAINER_OWNERS.size()))
+            + random.nextInt(1_000_000, 10_000_000);
     return new Charge(
         account,
         id,
