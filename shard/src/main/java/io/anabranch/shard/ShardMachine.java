@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.raft.StateMachine;
+import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;
 import io.anabranch.shard.state.Trees;
@@ -129,6 +130,12 @@ final class ShardMachine implements StateMachine<Long> {
   @Override
   public void startLeading(long term) {
     replica.startLeading(term);
+  }
+
+  @Override
+  public CompletableFuture<Void> beforeHandOver() {
+    Leader leader = replica.leader();
+    return leader == null ? CompletableFuture.completedFuture(null) : leader.drain();
   }
 
   @Override

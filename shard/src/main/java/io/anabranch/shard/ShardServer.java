@@ -9,6 +9,7 @@ import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
 import io.anabranch.raft.RaftStatus;
+import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.leader.LeaderEndpoints;
 import io.anabranch.shard.leader.PeerRequests;
 import io.anabranch.shard.leader.PeerRequests.Possession;
@@ -100,11 +101,10 @@ public final class ShardServer implements AutoCloseable {
             ShardRequests.Locate.class,
             NodeKind.ANY,
             (_, _) -> {
-              RaftStatus status = status();
+              Leader leader = replica.leader();
               return CompletableFuture.completedFuture(
                   new ShardRequests.Standing(
-                      replica.leader() != null && status.role() == RaftStatus.Role.LEADER,
-                      status.term()));
+                      leader != null, leader == null ? 0 : leader.term().number()));
             }));
     registrations.add(
         transport.serve(

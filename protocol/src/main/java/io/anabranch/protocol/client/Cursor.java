@@ -43,7 +43,8 @@ final class Cursor {
   synchronized void close() {
     closed = true;
     if (openOnShard) {
-      setOpenOnShard(false);
+      openOnShard = false;
+      cluster.keepAlives().remove(shard, step.transaction());
       cluster.router().call(shard, new CloseCursor(step.transaction(), step.number()));
     }
   }
@@ -58,25 +59,20 @@ final class Cursor {
   private CompletableFuture<Reply> received(Reply reply) {
     boolean more = reply instanceof Page page && page.more();
     synchronized (this) {
-      setOpenOnShard(more);
-      if (closed) {
+      if (more && !openOnShard) {
+        openOnShard = true;
+        cluster.keepAlives().add(shard, step.transaction());
+      }
+      if (closed || !more) {
+        // The shard keeps even the last page until it hears that it arrived.
         close();
         return CompletableFuture.completedFuture(reply);
       }
     }
-    if (more && reply instanceof Page page && page.rows().isEmpty()) {
+    if (reply instanceof Page page && page.rows().isEmpty()) {
       session.cancellation().check();
       return fetch();
     }
     return CompletableFuture.completedFuture(reply);
-  }
-
-  private void setOpenOnShard(boolean open) {
-    if (open && !openOnShard) {
-      cluster.keepAlives().add(shard, step.transaction());
-    } else if (!open && openOnShard) {
-      cluster.keepAlives().remove(shard, step.transaction());
-    }
-    openOnShard = open;
   }
 }

@@ -37,6 +37,9 @@ public final class Transaction {
   /** Undoing only frees locks early: a shard that misses it undoes at the next step, or expires. */
   private static final Duration UNDO_PATIENCE = Duration.ofSeconds(1);
 
+  /** A large commit takes long on a healthy shard too, and must not end in 40003 for that. */
+  private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(200_000);
+
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
   public interface Running {
     Result await();
@@ -62,6 +65,7 @@ public final class Transaction {
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
   private final Map<TableId, Long> firstVersions = new HashMap<>();
   private int steps;
+  private long rowsAffected;
   private boolean ended;
 
   Transaction(Session session) {
@@ -155,6 +159,7 @@ public final class Transaction {
     List<Participant> others =
         participants.stream().filter(other -> other.shard() != decider.shard()).toList();
     Seen seen = cluster.seen(decider.shard());
+    Duration patience = Router.PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(rowsAffected));
     Committed committed =
         session.awaitCommit(
             false,
@@ -162,8 +167,8 @@ public final class Transaction {
                 .router()
                 .callWith(
                     decider.shard(),
-                    repeated -> new Commit(decider.step(), others, seen, repeated),
-                    Router.PATIENCE));
+                    repeated -> new Commit(decider.step(), others, patience, seen, repeated),
+                    patience));
     cluster.saw(decider.shard(), committed.seen());
     session.committed(committed.positions());
   }
@@ -222,6 +227,7 @@ public final class Transaction {
     Page page = session.database().pageOf(shard, answer.reply());
     Part part = join(shard);
     part.token = answer.token();
+    rowsAffected += page.count();
     part.keepThrough = request.step().number();
     if (page.count() > 0) {
       part.firstEffect = Math.min(part.firstEffect, part.keepThrough);

@@ -95,7 +95,8 @@ public final class StatementRequests {
   public record Participant(int shard, Step step) {}
 
   /** Commits on this shard and on the others, all or none. This shard decides. */
-  public record Commit(Step step, List<Participant> others, Seen seen, boolean repeated)
+  public record Commit(
+      Step step, List<Participant> others, Duration patience, Seen seen, boolean repeated)
       implements Request<Committed> {}
 
   /** The commit's position on each shard on which it wrote. */

@@ -36,7 +36,6 @@ import java.util.concurrent.CompletableFuture;
  * is neither there nor in the log can never commit.
  */
 final class Coordinator {
-  private static final Duration PREPARE_PATIENCE = Duration.ofSeconds(10);
 
   private final Term term;
   private final Transactions transactions;
@@ -74,7 +73,7 @@ final class Coordinator {
     }
     ShardTransaction transaction = transactions.enter(request.step());
     transaction.stage = ShardTransaction.Stage.COMMITTING;
-    transaction.committed = decide(transaction, request.others());
+    transaction.committed = decide(transaction, request.others(), request.patience());
     return transaction.committed;
   }
 
@@ -120,9 +119,10 @@ final class Coordinator {
   }
 
   private CompletableFuture<Committed> decide(
-      ShardTransaction transaction, List<Participant> participants) {
+      ShardTransaction transaction, List<Participant> participants, Duration patience) {
     List<Integer> others = participants.stream().map(Participant::shard).toList();
-    return prepare(participants)
+    // Giving up early leaves the time to tell the gateway that nothing was committed.
+    return prepare(participants, patience.dividedBy(2))
         .thenCompose(_ -> committer.commit(transaction, null, others))
         .whenComplete((_, failure) -> {
           if (failure != null && Futures.cause(failure) instanceof SqlException) {
@@ -139,7 +139,7 @@ final class Coordinator {
         });
   }
 
-  private CompletableFuture<Void> prepare(List<Participant> participants) {
+  private CompletableFuture<Void> prepare(List<Participant> participants, Duration patience) {
     if (participants.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -150,7 +150,7 @@ final class Coordinator {
                 term.call(
                         participant.shard(),
                         new PeerRequests.Prepare(participant.step(), term.shard().shard()),
-                        PREPARE_PATIENCE)
+                        patience)
                     .whenComplete((_, failure) -> {
                       if (failure != null) {
                         outcome.completeExceptionally(

@@ -7,6 +7,7 @@ import io.anabranch.shard.leader.PeerRequests.Waits;
 import io.anabranch.shard.leader.PeerRequests.WaitsFor;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,12 +21,12 @@ import java.util.stream.IntStream;
  * greatest transaction is failed, by the shard on which it waits, so a cycle has one victim.
  */
 final class Deadlocks {
-  private static final long SUSPECT_NANOS = Duration.ofMillis(300).toNanos();
-  private static final int SURVEY_TICKS = 3;
+  private static final int SURVEY_TICKS = 2;
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final Term term;
   private final Transactions transactions;
+  private Set<WaitsFor> lastSeen = Set.of();
   private boolean surveying;
   private long ticks;
 
@@ -63,10 +64,9 @@ final class Deadlocks {
   }
 
   private boolean anyLongWait() {
-    long now = term.nanos();
-    return transactions.locks().waiters().stream()
-        .anyMatch(
-            waiter -> waiter.waiting != null && now - waiter.waiting.sinceNanos() > SUSPECT_NANOS);
+    Set<WaitsFor> earlier = lastSeen;
+    lastSeen = new HashSet<>(transactions.locks().waits());
+    return !Collections.disjoint(earlier, lastSeen);
   }
 
   /** A shard that does not answer has no leader, and so no waits. */

@@ -36,6 +36,7 @@ public final class Leader {
   final Switches switches;
 
   private final Reads reads;
+  private final Drain drain;
   private final Committer committer;
   private final PressureMeter pressure;
   private final ReplicaSurvey survey;
@@ -53,7 +54,8 @@ public final class Leader {
     reads = new Reads(term, transactions, gates);
     queries = new Queries(term, transactions, reads);
     committer = new Committer(term, transactions, gates, cuts, pressure);
-    statements = new Statements(term, transactions, reads, committer, cuts);
+    drain = new Drain(term, transactions);
+    statements = new Statements(term, transactions, reads, committer, cuts, drain);
     coordinator = new Coordinator(term, transactions, committer, cuts);
     participation = new Participation(term, transactions, committer, cuts);
     deadlocks = new Deadlocks(term, transactions);
@@ -64,6 +66,11 @@ public final class Leader {
 
   public Term term() {
     return term;
+  }
+
+  /** Completes, soon, once this is a good moment to pass leadership on. */
+  public CompletableFuture<Void> drain() {
+    return track(drain.start()).exceptionally(_ -> null);
   }
 
   public boolean switching() {

@@ -13,13 +13,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Exclusive locks, granted in the order asked. A wait that would close a cycle here is refused. */
 final class LockTable {
   /** A transaction's wait for a lock. */
-  record Wait(LockKey key, long number, long sinceNanos, Runnable granted) {}
+  record Wait(LockKey key, long number, Runnable granted) {}
 
   /** Thrown to abandon the work on one row, which is done again once the lock is granted. */
   static final class Busy extends RuntimeException {
@@ -33,14 +34,15 @@ final class LockTable {
 
   private static final int LOCK_BYTES = 160;
 
-  private final Term term;
+  private final Executor later;
   private final Map<LockKey, ShardTransaction> holders = new HashMap<>();
   private final Map<LockKey, Deque<ShardTransaction>> queues = new LinkedHashMap<>();
   private long waitCount;
 
-  LockTable(Term term) {
-    this.term = term;
-    this.waitCount = term.shard().scheduler().random().nextLong();
+  /** Takes where to tell waiters of their grants, and a number far from those of other tables. */
+  LockTable(Executor later, long firstWaitNumber) {
+    this.later = later;
+    this.waitCount = firstWaitNumber;
   }
 
   static SqlException deadlock() {
@@ -85,7 +87,7 @@ final class LockTable {
         throw deadlock();
       }
     }
-    transaction.waiting = new Wait(key, ++waitCount, term.nanos(), granted);
+    transaction.waiting = new Wait(key, ++waitCount, granted);
     queues.computeIfAbsent(key, _ -> new ArrayDeque<>(2)).add(transaction);
   }
 
@@ -127,10 +129,6 @@ final class LockTable {
     }
   }
 
-  List<ShardTransaction> waiters() {
-    return queues.values().stream().flatMap(Deque::stream).toList();
-  }
-
   List<WaitsFor> waits() {
     var edges = new ArrayList<WaitsFor>();
     queues.forEach((key, queue) ->
@@ -154,6 +152,6 @@ final class LockTable {
     stopWaiting(next);
     holders.put(key, next);
     next.hold(next.step, key);
-    term.later(wait.granted());
+    later.execute(wait.granted());
   }
 }

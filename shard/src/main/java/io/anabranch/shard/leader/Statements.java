@@ -33,8 +33,16 @@ final class Statements {
   private final Reads reads;
   private final Committer committer;
   private final Cuts cuts;
+  private final Drain drain;
 
-  Statements(Term term, Transactions transactions, Reads reads, Committer committer, Cuts cuts) {
+  Statements(
+      Term term,
+      Transactions transactions,
+      Reads reads,
+      Committer committer,
+      Cuts cuts,
+      Drain drain) {
+    this.drain = drain;
     this.term = term;
     this.transactions = transactions;
     this.reads = reads;
@@ -76,6 +84,10 @@ final class Statements {
   CompletableFuture<Answer> execute(Execute request) {
     Step step = request.step();
     if (step.token() == 0 && transactions.find(step.transaction()) == null) {
+      CompletableFuture<Void> hold = drain.hold();
+      if (hold != null) {
+        return hold.thenCompose(_ -> execute(request));
+      }
       transactions.begin(step.transaction(), request.statement().database(), false);
     }
     ShardTransaction transaction = transactions.enter(step);

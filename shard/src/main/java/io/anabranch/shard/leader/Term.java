@@ -35,6 +35,10 @@ public final class Term {
     this.shard = shard;
   }
 
+  public long number() {
+    return number;
+  }
+
   public LocalShard shard() {
     return shard;
   }

@@ -52,7 +52,7 @@ final class Transactions {
 
   Transactions(Term term) {
     this.term = term;
-    this.locks = new LockTable(term);
+    this.locks = new LockTable(term::later, term.shard().scheduler().random().nextLong());
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
     term.state()
         .prepared()

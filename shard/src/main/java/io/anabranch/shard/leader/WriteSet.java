@@ -112,7 +112,7 @@ final class WriteSet {
 
   void undoAfter(int step) {
     while (!untranslated.isEmpty() && untranslated.getLast().step() > step) {
-      untranslated.removeLast();
+      uncount(untranslated.removeLast().change());
     }
     while (!journal.isEmpty() && journal.getLast().step() > step) {
       Write undone = journal.removeLast();

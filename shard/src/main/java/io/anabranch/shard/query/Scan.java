@@ -31,6 +31,7 @@ public final class Scan implements AutoCloseable {
   private final MemoryAccount memory = new MemoryAccount();
   private final Sink sink;
   private boolean ended;
+  private long heldPageBytes;
 
   /**
    * Starts a scan. That of a query gives its results. That of an operation that locks gives the
@@ -56,7 +57,18 @@ public final class Scan implements AutoCloseable {
       }
     }
     List<Tuple> results = sink.take(ended);
-    return new Slice(results, !ended || !sink.isEmpty());
+    boolean more = !ended || !sink.isEmpty();
+    if (more) {
+      holdInstead(results);
+    }
+    return new Slice(results, more);
+  }
+
+  /** An open scan's latest page stays in memory until the next is asked for. */
+  private void holdInstead(List<Tuple> page) {
+    long bytes = page.stream().mapToLong(Tuple::weight).sum();
+    memory.add(bytes - heldPageBytes);
+    heldPageBytes = bytes;
   }
 
   @Override

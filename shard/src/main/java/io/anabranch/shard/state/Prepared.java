@@ -2,6 +2,7 @@ package io.anabranch.shard.state;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,7 +33,13 @@ public record Prepared(
         }
       }
     }
-    return new Prepared(database, decider, translated, locks);
+    List<LockKey> kept =
+        locks.stream()
+            .filter(lock ->
+                lock.kind() != LockKey.Kind.ROW
+                    || translation.keepsKeys(new TableId(lock.object())))
+            .toList();
+    return new Prepared(database, decider, translated, kept);
   }
 
   /** Under a new primary key, one row may leave the key that another takes. */

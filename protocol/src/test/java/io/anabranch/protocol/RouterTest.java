@@ -1,0 +1,123 @@
+package io.anabranch.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.ShardRequests.Locate;
+import io.anabranch.protocol.ShardRequests.Standing;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Routes to three stand-in replicas, of which the test decides the leader. */
+class RouterTest {
+  record Ping(boolean repeated) implements Request<Pong> {}
+
+  record Pong(NodeId from, boolean repeated) {}
+
+  private static final List<NodeId> REPLICAS =
+      List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
+  private static final Duration SHORT = Duration.ofMillis(200);
+
+  private final Scheduler scheduler = new SystemScheduler();
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final Router router =
+      new Router(
+          network.join(new NodeId("client"), NodeKind.CATALOG), scheduler, List.of(REPLICAS));
+  private final AtomicInteger served = new AtomicInteger();
+  private volatile NodeId leader = REPLICAS.getFirst();
+  private volatile RuntimeException failure;
+
+  @BeforeEach
+  void startReplicas() {
+    for (NodeId replica : REPLICAS) {
+      Transport transport = network.join(replica, NodeKind.PRODUCTION_SHARD);
+      transport.serve(
+          0,
+          Locate.class,
+          NodeKind.ANY,
+          (_, _) -> CompletableFuture.completedFuture(new Standing(replica.equals(leader), 1)));
+      transport.serve(
+          0,
+          Ping.class,
+          NodeKind.ANY,
+          (_, ping) -> {
+            if (!replica.equals(leader)) {
+              throw new CallException.NotLeader(leader);
+            }
+            served.incrementAndGet();
+            return failure == null
+                ? CompletableFuture.completedFuture(new Pong(replica, ping.repeated()))
+                : CompletableFuture.failedFuture(failure);
+          });
+    }
+  }
+
+  @AfterEach
+  void stopNetwork() {
+    network.close();
+  }
+
+  @Test
+  void aRedirectIsFollowedAndIsNoRepeat() {
+    leader = REPLICAS.get(2);
+
+    assertThat(ping(Router.PATIENCE)).isEqualTo(new Pong(leader, false));
+    assertThat(router.leader(0)).isEqualTo(leader);
+  }
+
+  @Test
+  void aSilentLeaderIsLeftForItsSuccessorWithoutATimeout() {
+    network.lose((_, to) -> to.equals(REPLICAS.getFirst()));
+    leader = REPLICAS.get(1);
+
+    CompletableFuture<Pong> call = router.callWith(0, Ping::new, Duration.ofHours(1));
+    assertThat(call).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(new Pong(leader, true));
+  }
+
+  @Test
+  void aRequestThatNobodyTookIsKnownToHaveFailed() {
+    leader = null;
+
+    assertThatThrownBy(() -> ping(SHORT))
+        .isInstanceOf(CallException.NotDelivered.class)
+        .hasMessageContaining("shard 0");
+  }
+
+  @Test
+  void aRequestWhoseAnswerIsLostHasAnUnknownOutcome() {
+    network.lose((from, _) -> from.equals(leader));
+
+    assertThatThrownBy(() -> ping(SHORT))
+        .isInstanceOf(CallException.OutcomeUnknown.class)
+        .hasMessageContaining("shard 0");
+  }
+
+  @Test
+  void anErrorIsAnAnswer() {
+    failure = new SqlException(SqlState.UNIQUE_VIOLATION, "taken");
+
+    assertThatThrownBy(() -> ping(Router.PATIENCE))
+        .isInstanceOf(SqlException.class)
+        .hasMessage("taken");
+    assertThat(served).hasValue(1);
+  }
+
+  private Pong ping(Duration patience) {
+    return scheduler.await(router.callWith(0, Ping::new, patience));
+  }
+}

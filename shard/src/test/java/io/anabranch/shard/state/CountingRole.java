@@ -1,0 +1,123 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import java.util.Set;
+
+/** A role with no tables, which only counts its commits and its swaps. */
+final class CountingRole implements ShardRole, Database {
+  long position;
+  long version;
+
+  @Override
+  public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
+    return ++position;
+  }
+
+  @Override
+  public long mark(Batch batch, long cutId, long epochMillis) {
+    return ++position;
+  }
+
+  @Override
+  public long swap(Batch batch, DatabaseId id, long epochMillis) {
+    version++;
+    return ++position;
+  }
+
+  @Override
+  public Database database(DatabaseId id) {
+    return this;
+  }
+
+  @Override
+  public long position(DatabaseId id) {
+    return position;
+  }
+
+  @Override
+  public Schema schema() {
+    return new Schema(version, List.of());
+  }
+
+  @Override
+  public Set<TreeId> requires(Bytes command) {
+    return Set.of();
+  }
+
+  @Override
+  public Set<TreeId> switchTrees() {
+    return Set.of();
+  }
+
+  @Override
+  public boolean switchPlanned() {
+    return true;
+  }
+
+  @Override
+  public boolean hasMisfits(TableId table, StoreReader store) {
+    return false;
+  }
+
+  @Override
+  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+    return Misfit.Listing.NONE;
+  }
+
+  @Override
+  public List<SwitchRequests.TableSize> sizes(Store store) {
+    return List.of();
+  }
+
+  @Override
+  public TableReader table(TableId table, StoreReader store) {
+    throw new AssertionError("no tables");
+  }
+
+  @Override
+  public TableReader shadow(TableId table, StoreReader store) {
+    throw new AssertionError("no tables");
+  }
+
+  @Override
+  public void load() {}
+
+  @Override
+  public void admit(DatabaseId id, long bytes) {}
+
+  @Override
+  public void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {}
+
+  @Override
+  public void cancelSwitch(Batch batch, DatabaseId id, long epochMillis) {}
+
+  @Override
+  public void apply(Batch batch, Bytes command) {}
+
+  @Override
+  public void applied() {}
+
+  @Override
+  public void startLeading() {}
+
+  @Override
+  public void stopLeading() {}
+
+  @Override
+  public void close() {}
+}

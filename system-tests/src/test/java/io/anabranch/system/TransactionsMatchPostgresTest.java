@@ -1,0 +1,209 @@
+package io.anabranch.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the same transactions, alone and against each other, here and in PostgreSQL. */
+class TransactionsMatchPostgresTest {
+  private static final String BRANCH = "work";
+  private static final AtomicInteger TABLES = new AtomicInteger();
+
+  private static TestCluster cluster;
+  private static Postgres postgres;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(2, 1);
+    postgres = Postgres.start();
+    cluster.ok("branch", "create", BRANCH);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+    postgres.close();
+  }
+
+  /**
+   * A step names its session. One marked with an ampersand must wait, until a step "N&" joins it.
+   */
+  static Stream<String> schedules() {
+    return Stream.of(
+        "1 UPDATE t SET v = v + 1 WHERE k = 1 AND id = 1; 2& UPDATE t SET v = v * 2 WHERE k = 1 AND id = 1 RETURNING v; 1 COMMIT; 2&",
+        "1 UPDATE t SET v = v + 1 WHERE v = 10; 2& DELETE FROM t WHERE v = 10; 1 COMMIT; 2&",
+        "1 UPDATE t SET v = v + 1 WHERE v = 10; 2& DELETE FROM t WHERE v = 10; 1 ROLLBACK; 2&",
+        "1 UPDATE t SET v = 11 WHERE v = 10; 2 UPDATE t SET v = 0 WHERE k = 1 AND id = 1 AND v = 11; 2 SELECT v FROM t ORDER BY v",
+        "1 DELETE FROM t WHERE id = 1; 2& UPDATE t SET v = 0; 1 COMMIT; 2&",
+        "1 INSERT INTO t VALUES (1, 9, 9, 9); 2& INSERT INTO t VALUES (1, 9, 8, 8); 1 COMMIT; 2&",
+        "1 INSERT INTO t VALUES (1, 9, 9, 9); 2& INSERT INTO t VALUES (1, 9, 8, 8); 1 ROLLBACK; 2&",
+        "1 INSERT INTO t VALUES (1, 9, 9, 9); 2& INSERT INTO t VALUES (1, 8, 9, 8); 1 COMMIT; 2&",
+        "1 UPDATE t SET u = 7 WHERE k = 1 AND id = 1; 2& INSERT INTO t VALUES (1, 8, 1, 8); 1 COMMIT; 2&",
+        "1 DELETE FROM t WHERE k = 1 AND id = 1; 2& UPDATE t SET u = 1 WHERE k = 1 AND id = 2; 1 ROLLBACK; 2&",
+        "1 INSERT INTO t VALUES (1, 9, NULL, 9); 2 INSERT INTO t VALUES (1, 8, NULL, 8)",
+        "1 INSERT INTO t VALUES (1, 9, 9, 9); 2& INSERT INTO t VALUES (1, 8, 9, 8) ON CONFLICT (k, u) DO UPDATE SET v = t.v + excluded.v RETURNING id, v; 1 COMMIT; 2&",
+        "1 DELETE FROM t WHERE k = 1 AND id = 1; 2& INSERT INTO t VALUES (1, 1, 5, 5) ON CONFLICT DO NOTHING; 1 COMMIT; 2&",
+        "1 INSERT INTO t VALUES (1, 1, 5, 5) ON CONFLICT DO NOTHING; 2 UPDATE t SET v = 0 WHERE k = 1 AND id = 1",
+        "1 SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE; 2 SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE NOWAIT",
+        "1 SELECT id FROM t WHERE k = 1 ORDER BY v LIMIT 1 FOR UPDATE SKIP LOCKED; 2 SELECT id FROM t WHERE k = 1 ORDER BY v LIMIT 1 FOR UPDATE SKIP LOCKED",
+        "1 UPDATE t SET v = 99 WHERE v = 10; 2& SELECT id FROM t WHERE k = 1 AND v < 50 ORDER BY v LIMIT 1 FOR UPDATE; 1 COMMIT; 2&",
+        "1 SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE; 1 UPDATE t SET v = 0 WHERE k > 1; 2& SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE; 1 COMMIT; 2&; 2 SELECT sum(v) FROM t",
+        "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",
+        "1 UPDATE t SET v = 0; 2& UPDATE t SET v = v + 1; 1 SELECT 1 / (v - v) FROM t; 2&");
+  }
+
+  @ParameterizedTest
+  @MethodSource("schedules")
+  void twoSessionsSeeWhatTheyWouldInPostgres(String schedule) throws Exception {
+    String table = "t" + TABLES.incrementAndGet();
+    List<String> expected = run(postgres::connect, table, schedule);
+
+    assertThat(run(() -> cluster.connect(TestCluster.PRODUCTION), table, schedule))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {TestCluster.PRODUCTION, BRANCH})
+  void randomTransactionsReadTheirOwnWritesAsInPostgres(String database) throws Exception {
+    String table = "t" + TABLES.incrementAndGet();
+    var random = new SplittableRandom(database.hashCode());
+    try (Connection ours = cluster.connect(database);
+        Connection theirs = postgres.connect()) {
+      create(ours, table);
+      create(theirs, table);
+      for (int i = 0; i < 400; i++) {
+        var history = new ArrayList<String>();
+        for (String template : randomTransaction(random)) {
+          String sql = named(template, table);
+          String expected = outcome(theirs, sql);
+          history.add(sql);
+          assertThat(outcome(ours, sql)).as("transaction %d: %s", i, history).isEqualTo(expected);
+          if (expected.startsWith("error")) {
+            outcome(ours, "ROLLBACK TO s");
+            outcome(theirs, "ROLLBACK TO s");
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> randomTransaction(RandomGenerator random) {
+    List<String> statements =
+        List.of(
+            "INSERT INTO t VALUES (#, #, #, #)",
+            "INSERT INTO t VALUES (#, #, NULL, #), (#, #, #, #)",
+            "INSERT INTO t VALUES (#, #, #, #), (#, #, #, #) ON CONFLICT DO NOTHING",
+            "INSERT INTO t VALUES (#, #, #, #) ON CONFLICT (k, id) DO UPDATE SET u = excluded.u WHERE t.v <> # RETURNING *",
+            "INSERT INTO t VALUES (#, #, #, #) ON CONFLICT (k, u) DO UPDATE SET v = t.v + excluded.v RETURNING *",
+            "UPDATE t SET u = # WHERE k = # AND id = #",
+            "UPDATE t SET id = #, v = # WHERE k = # AND u = # RETURNING id",
+            "UPDATE t SET k = # WHERE k = # AND id = #",
+            "UPDATE t SET v = (v + 1) % 6 WHERE k = # AND v >= #",
+            "UPDATE t SET v = v - 1 WHERE id = #",
+            "DELETE FROM t WHERE k = # AND u = #",
+            "DELETE FROM t WHERE v = # AND id > #",
+            "SELECT * FROM t ORDER BY k, id",
+            "SELECT * FROM t WHERE k = # AND id <= # ORDER BY id DESC LIMIT 2",
+            "SELECT id, u FROM t WHERE k = # AND u > # ORDER BY u DESC",
+            "SELECT id FROM t WHERE k = # AND v BETWEEN 1 AND # ORDER BY v, id FOR UPDATE",
+            "SELECT k, id FROM t ORDER BY u NULLS FIRST, k DESC, id LIMIT #",
+            "SELECT v, count(*), sum(u), count(DISTINCT id) FROM t GROUP BY v ORDER BY v",
+            "SAVEPOINT s",
+            "ROLLBACK TO s");
+    var chosen = new ArrayList<>(List.of("BEGIN", "SAVEPOINT s"));
+    for (int i = random.nextInt(1, 12); i > 0; i--) {
+      chosen.add(
+          Pattern.compile("#")
+              .matcher(statements.get(random.nextInt(statements.size())))
+              .replaceAll(_ -> "" + random.nextInt(6)));
+    }
+    chosen.add(random.nextInt(5) == 0 ? "ROLLBACK" : "COMMIT");
+    return chosen;
+  }
+
+  private static List<String> run(Callable<Connection> connections, String table, String schedule)
+      throws Exception {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection first = connections.call();
+        Connection second = connections.call()) {
+      create(first, table);
+      var outcomes = new ArrayList<String>();
+      Future<String> waiting = null;
+      for (String step :
+          ("1 BEGIN; 2 BEGIN; "
+                  + schedule
+                  + "; 1 COMMIT; 2 COMMIT; 1 SELECT * FROM t ORDER BY k, id")
+              .split("; ")) {
+        Connection connection = step.startsWith("1") ? first : second;
+        String sql = named(step.substring(2), table);
+        if (sql.isEmpty()) {
+          outcomes.add(waiting.get(30, TimeUnit.SECONDS));
+        } else if (step.charAt(1) == '&') {
+          waiting = threads.submit(() -> outcome(connection, sql));
+          Thread.sleep(200);
+          outcomes.add(waiting.isDone() ? "did not wait" : "waits");
+        } else {
+          outcomes.add(threads.submit(() -> outcome(connection, sql)).get(30, TimeUnit.SECONDS));
+        }
+      }
+      return outcomes;
+    }
+  }
+
+  private static void create(Connection connection, String table) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          named(
+              "CREATE TABLE t (k int, id int, u int, v int CHECK (v >= 0), PRIMARY KEY (k, id), UNIQUE (k, u)); CREATE INDEX ON t (k, v)",
+              table));
+      statement.execute(
+          named(
+              "INSERT INTO t VALUES (1, 1, 1, 10), (1, 2, 2, 20), (2, 1, 1, 30), (3, 3, 3, 40), (4, 4, 4, 50)",
+              table));
+    }
+  }
+
+  private static String named(String sql, String table) {
+    return sql.replaceAll("\\bt\\b", table);
+  }
+
+  private static String outcome(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      if (!statement.execute(sql)) {
+        return "count " + statement.getUpdateCount();
+      }
+      var text = new StringBuilder("rows");
+      ResultSet rows = statement.getResultSet();
+      while (rows.next()) {
+        for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+          text.append(column == 1 ? ' ' : '|').append(rows.getString(column));
+        }
+      }
+      return text.toString();
+    } catch (SQLException e) {
+      return "error " + e.getSQLState();
+    }
+  }
+}
