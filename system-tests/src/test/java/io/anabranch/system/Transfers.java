@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ final class Transfers implements AutoCloseable {
   private static final int CLIENTS = 4;
 
   /** What one client's acknowledged transactions add up to. */
-  private record Ledger(long[] balances, long commits) {}
+  private record Ledger(List<Long> balances, long commits) {}
 
   private final TestCluster cluster;
   private final AtomicBoolean stopping = new AtomicBoolean();
@@ -89,7 +90,7 @@ final class Transfers implements AutoCloseable {
         place++;
         commits.incrementAndGet();
       }
-      return new Ledger(balances, place);
+      return new Ledger(Arrays.stream(balances).boxed().toList(), place);
     } catch (SQLException e) {
       throw new AssertionError("a client lost its connection", e);
     }
@@ -102,8 +103,8 @@ final class Transfers implements AutoCloseable {
     assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT balance FROM accounts ORDER BY id"))
         .isEqualTo(
             IntStream.range(0, ACCOUNTS)
-                .mapToObj(
-                    id -> "" + ledgers.stream().mapToLong(ledger -> ledger.balances()[id]).sum())
+                .mapToObj(id ->
+                    "" + ledgers.stream().mapToLong(ledger -> ledger.balances().get(id)).sum())
                 .toList());
     assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT place FROM tokens ORDER BY client"))
         .isEqualTo(ledgers.stream().map(ledger -> "" + ledger.commits()).toList());
