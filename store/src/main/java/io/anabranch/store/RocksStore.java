@@ -6,6 +6,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
+import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Folders;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +27,12 @@ import org.slf4j.LoggerFactory;
 /** The store on RocksDB: it wires the ledger, the builder and the sweeper together. */
 final class RocksStore implements Store, Ledger.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
-  private static final long LOG_BYTES_WORTH_SWEEPING = 64 << 20;
+  private static final long LOG_BYTES_WORTH_FREEING = 64 << 20;
 
   private final Storage storage;
   private final Path folder;
   private final Path donors;
+  private final Loop shardLoop;
   private final Rocks rocks;
   private final Ledger ledger;
   private final Builder builder;
@@ -40,12 +41,13 @@ final class RocksStore implements Store, Ledger.Listener {
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicBoolean flushing = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
-  private long sweptLogBytes;
+  private volatile long freedLogBytes;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
     Loop loop = new StoreLoop(shardLoop, rocks);
     this.storage = storage;
     this.rocks = rocks;
+    this.shardLoop = shardLoop;
     this.folder = folder;
     donors = folder.resolve("donors");
     Folders.delete(donors);
@@ -71,20 +73,23 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void written(long bytes) {
-    if (unflushedBytes.addAndGet(bytes) > storage.writeBufferShare()
-        && flushing.compareAndSet(false, true)) {
-      CompletableFuture.runAsync(this::flush, storage.workers().chores())
+    boolean full = unflushedBytes.addAndGet(bytes) > storage.writeBufferShare();
+    boolean trimmed =
+        ledger.header().log().trimmedBytes() - freedLogBytes > LOG_BYTES_WORTH_FREEING;
+    if ((full || trimmed) && flushing.compareAndSet(false, true)) {
+      storage
+          .workers()
+          .chores()
+          .submit(() -> {
+            flush();
+            return true;
+          })
           .whenComplete((_, failure) -> {
             flushing.set(false);
             if (failure != null && !closed.get()) {
               LOG.error("Could not flush {}", folder, Futures.cause(failure));
             }
           });
-    }
-    long trimmed = ledger.header().log().trimmedBytes();
-    if (trimmed - sweptLogBytes > LOG_BYTES_WORTH_SWEEPING) {
-      sweptLogBytes = trimmed;
-      sweeper.request();
     }
   }
 
@@ -109,7 +114,11 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public void flush() {
     unflushedBytes.set(0);
+    ChangeLog log = ledger.header().log();
+    freedLogBytes = log.trimmedBytes();
     rocks.families().flush();
+    // Only now can no restart come back to a log that holds them.
+    rocks.deleteFiles(Space.LOG, log.trimmed());
   }
 
   @Override
@@ -153,7 +162,12 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void onProgress(Runnable listener) {
-    builder.onProgress(listener);
+    builder.onProgress(() ->
+        shardLoop.execute(() -> {
+          if (!closed.get()) {
+            listener.run();
+          }
+        }));
   }
 
   @Override

@@ -2,39 +2,36 @@ package io.anabranch.store;
 
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
-import io.anabranch.store.build.LowPriority;
+import io.anabranch.store.build.Threads;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.rocksdb.Env;
-import org.rocksdb.Priority;
 
 /** What the stores of one node share: a memory budget, and the threads that build trees. */
 public final class Storage implements AutoCloseable {
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
   private static final int MOST_BUILDERS = 16;
+
+  /** Flushing more than this would delay a checkpoint, and replaying it a restart. */
+  private static final long MOST_BUFFERED_BYTES = 128 * MIB;
+
   private static final long SMALL_ROWS = 5_000;
 
   private final Tuning tuning;
   private final Workers workers;
   private final long writeBufferBytes;
-  private final List<ExecutorService> pools;
+  private final Runnable stopThreads;
   private final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
 
-  private Storage(
-      long cacheBytes, long writeBufferBytes, Workers workers, List<ExecutorService> pools) {
-    tuning = new Tuning(cacheBytes, Math.min(writeBufferBytes, 128 * MIB));
+  private Storage(Tuning tuning, long writeBufferBytes, Workers workers, Runnable stopThreads) {
+    this.tuning = tuning;
     this.writeBufferBytes = writeBufferBytes;
     this.workers = workers;
-    this.pools = pools;
+    this.stopThreads = stopThreads;
   }
 
   /**
@@ -42,27 +39,23 @@ public final class Storage implements AutoCloseable {
    * flushing), and a quarter for sorts. Sorts use the Java heap, and at most a quarter of it.
    */
   public static Storage start(long memoryBytes, Scheduler scheduler) {
-    int threads = Math.min(MOST_BUILDERS, Runtime.getRuntime().availableProcessors());
-    ExecutorService builders = Executors.newFixedThreadPool(threads, new LowPriority());
-    ExecutorService chores =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("store-chore-", 0).factory());
+    int count = Math.min(MOST_BUILDERS, Runtime.getRuntime().availableProcessors());
+    Threads threads = new Threads(count);
     // A sorter's arrays double as they grow, so they may take twice what they hold.
-    long sortBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / threads / 2;
+    long sortBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / count / 2;
+    long writeBufferBytes = Math.max(MIB, memoryBytes / 8);
+    Tuning tuning =
+        new Tuning(memoryBytes / 2, Math.min(writeBufferBytes, MOST_BUFFERED_BYTES), false);
     Workers workers =
         new Workers(
             scheduler,
-            builders,
-            chores,
-            threads,
+            threads::build,
+            threads::chore,
+            count,
             Math.clamp(sortBytes, (int) MIB, (int) (64 * MIB)),
             SMALL_ROWS,
             8 * MIB);
-    Storage storage =
-        new Storage(
-            memoryBytes / 2, Math.max(MIB, memoryBytes / 8), workers, List.of(builders, chores));
-    Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
-    return storage;
+    return new Storage(tuning, writeBufferBytes, workers, threads::close);
   }
 
   /**
@@ -70,17 +63,14 @@ public final class Storage implements AutoCloseable {
    * Its limits are so low that a few hundred rows take every path that a billion would.
    */
   public static Storage simulated(Scheduler scheduler) {
-    Executor offload =
-        task ->
-            scheduler.offload(() -> {
-              task.run();
-              return true;
-            });
-    return new Storage(
-        4 * MIB,
-        16 * MIB,
-        new Workers(scheduler, offload, offload, 2, (int) (2 * KIB), 50, 4 * KIB),
-        List.of());
+    return tiny(scheduler, true);
+  }
+
+  static Storage tiny(Scheduler scheduler, boolean repeatable) {
+    Workers workers =
+        new Workers(
+            scheduler, scheduler::offload, scheduler::offload, 2, (int) (2 * KIB), 50, 4 * KIB);
+    return new Storage(new Tuning(4 * MIB, 16 * MIB, repeatable), 16 * MIB, workers, () -> {});
   }
 
   /**
@@ -112,7 +102,7 @@ public final class Storage implements AutoCloseable {
    * out a busy one.
    */
   long writeBufferShare() {
-    return Math.min(128 * MIB, writeBufferBytes / Math.max(1, stores.size()));
+    return Math.min(MOST_BUFFERED_BYTES, writeBufferBytes / Math.max(1, stores.size()));
   }
 
   void closed(RocksStore store) {
@@ -123,7 +113,7 @@ public final class Storage implements AutoCloseable {
   @Override
   public void close() {
     stores.forEach(RocksStore::close);
-    pools.forEach(ExecutorService::shutdown);
+    stopThreads.run();
     tuning.close();
   }
 }

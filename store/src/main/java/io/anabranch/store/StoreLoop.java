@@ -3,32 +3,52 @@ package io.anabranch.store;
 import io.anabranch.base.Loop;
 import io.anabranch.store.rocks.Rocks;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The shard's loop, for the store's own background steps. They are dropped once the store closes,
- * and a failing disk does not stop the process from here: the shard meets the same failure in its
- * next batch.
+ * The shard's loop, for the store's own background steps. Only one is queued there at a time, so a
+ * commit waits for one step however many builds run. They are dropped once the store closes, and a
+ * failing disk does not stop the process from here: the shard meets the same failure in its next
+ * batch.
  */
-record StoreLoop(Loop loop, Rocks rocks) implements Loop {
+final class StoreLoop implements Loop {
   private static final Logger LOG = LoggerFactory.getLogger(StoreLoop.class);
+
+  private final Loop loop;
+  private final Rocks rocks;
+  private final Queue<Runnable> steps = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger waiting = new AtomicInteger();
+
+  StoreLoop(Loop loop, Rocks rocks) {
+    this.loop = loop;
+    this.rocks = rocks;
+  }
 
   @Override
   public void execute(Runnable task) {
-    loop.execute(() -> run(task));
+    steps.add(task);
+    if (waiting.getAndIncrement() == 0) {
+      loop.execute(this::runOne);
+    }
   }
 
   @Override
   public Timer schedule(Duration delay, Runnable task) {
-    return loop.schedule(delay, () -> run(task));
+    return loop.schedule(delay, () -> execute(task));
   }
 
-  private void run(Runnable task) {
+  private void runOne() {
     try {
-      rocks.ifOpen(task);
+      rocks.ifOpen(steps.remove());
     } catch (StoreException e) {
       LOG.error("The store could not write", e);
+    }
+    if (waiting.decrementAndGet() > 0) {
+      loop.execute(this::runOne);
     }
   }
 

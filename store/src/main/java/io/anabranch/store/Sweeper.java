@@ -9,7 +9,6 @@ import io.anabranch.store.rocks.Folders;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
-import io.anabranch.store.tree.Header;
 import io.anabranch.store.tree.Ledger;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,9 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the disk of everything that the shape no longer uses: dropped trees, ended freezes, trimmed
- * log, and what a crash left behind. It finds them by elimination, so no list of garbage can go
- * wrong.
+ * Frees the disk of everything that the shape no longer uses: dropped trees, ended freezes, and
+ * what a crash left behind. It finds them by elimination, so no list of garbage can go wrong.
  */
 final class Sweeper {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -55,7 +53,7 @@ final class Sweeper {
 
   /** What was in use at one moment. Whatever was not can never be used again. */
   private record Census(
-      Set<Long> families, Set<Space> used, Header header, Set<String> folders, List<View> views) {}
+      Set<Long> families, Set<Space> used, long nextSlot, Set<String> folders, List<View> views) {}
 
   /** For the loop. */
   void request() {
@@ -74,7 +72,8 @@ final class Sweeper {
     Set<Space> used = ledger.shape().usedSpaces();
     ledger.staging().trees().values().forEach(spaces -> used.addAll(spaces.all()));
     Census census =
-        new Census(families, used, ledger.header(), builder.neededFolders(), rocks.openViews());
+        new Census(
+            families, used, ledger.header().nextSlot(), builder.neededFolders(), rocks.openViews());
     workers
         .scheduler()
         .spawn("sweep", () -> sweep(census))
@@ -105,7 +104,6 @@ final class Sweeper {
     }
     Failpoints.reach("store.sweep");
     workers.runChore(() -> {
-      rocks.deleteFiles(Space.LOG, census.header().log().trimmed());
       census.families().stream()
           .filter(family -> family != Space.LOG_FAMILY)
           .forEach(family -> sweepFamily(census, family));
@@ -116,7 +114,7 @@ final class Sweeper {
   private void deleteFolders(Census census) {
     for (Path folder : Folders.list(builds)) {
       String name = folder.getFileName().toString();
-      if (!census.folders().contains(name) && Long.parseLong(name) < census.header().nextSlot()) {
+      if (!census.folders().contains(name) && Long.parseLong(name) < census.nextSlot()) {
         Folders.delete(folder);
       }
     }
@@ -133,7 +131,7 @@ final class Sweeper {
       rocks.families().drop(family);
       return;
     }
-    used.add(shared ? census.header().nextSlot() : Long.MAX_VALUE);
+    used.add(shared ? census.nextSlot() : Long.MAX_VALUE);
     long from = shared ? Space.FIRST_FREE_SLOT : 0;
     for (long slot : used) {
       if (from < slot) {

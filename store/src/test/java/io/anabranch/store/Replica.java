@@ -33,7 +33,7 @@ final class Replica implements AutoCloseable {
   Store store;
 
   Replica(Path folder) {
-    this(folder, Storage.simulated(SCHEDULER));
+    this(folder, Storage.tiny(SCHEDULER, false));
   }
 
   Replica(Path folder, Storage storage) {

@@ -3,6 +3,7 @@ package io.anabranch.store.build;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.store.BuildProgress;
+import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
@@ -81,6 +82,9 @@ public final class Builder {
 
   /** Starts and cancels jobs to match the shape. */
   public void reconcile() {
+    if (stopped) {
+      return;
+    }
     Set<Long> wanted = ledger.shape().builds().stream().map(Build::id).collect(Collectors.toSet());
     jobs.forEach((id, job) -> {
       if (!wanted.contains(id)) {
@@ -113,20 +117,19 @@ public final class Builder {
     if (stopped) {
       return;
     }
-    if (ledger.shape().builds().stream().anyMatch(build -> build.id() == job.build().id())) {
-      if (failure == null) {
-        complete(job, built);
-      } else {
-        fail(job, Futures.cause(failure));
-      }
-      loop.execute(() -> {
-        if (!stopped) {
-          listener.run();
+    try {
+      if (ledger.shape().builds().stream().anyMatch(build -> build.id() == job.build().id())) {
+        if (failure == null) {
+          complete(job, built);
+        } else {
+          fail(job, Futures.cause(failure));
         }
-      });
+      }
+    } finally {
+      jobs.remove(job.build().id());
+      listener.run();
+      onEnd.run();
     }
-    jobs.remove(job.build().id());
-    onEnd.run();
   }
 
   private void complete(Job job, Build built) {
@@ -142,7 +145,11 @@ public final class Builder {
                     last.rowsTotal(),
                     last.bytesDone(),
                     null)));
-    ledger.complete(built);
+    try {
+      ledger.complete(built);
+    } catch (StoreException e) {
+      fail(job, e);
+    }
   }
 
   private void fail(Job job, Throwable failure) {
@@ -163,14 +170,20 @@ public final class Builder {
                 last.rowsTotal(),
                 last.bytesDone(),
                 reason)));
+    retryLater(members);
     ledger.abandon(job.build());
+  }
+
+  private void retryLater(List<TreeId> members) {
     loop.schedule(
         RETRY_DELAY,
         () -> {
-          if (!stopped) {
+          try {
             ledger.retry(members);
-            listener.run();
+          } catch (StoreException _) {
+            retryLater(members);
           }
+          listener.run();
         });
   }
 

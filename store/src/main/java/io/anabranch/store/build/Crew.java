@@ -60,13 +60,13 @@ final class Crew {
     return workers
         .scheduler()
         .await(
-            CompletableFuture.supplyAsync(
-                () ->
+            workers
+                .builders()
+                .submit(() ->
                     rocks.call(_ -> {
                       requireWanted();
                       return task.get();
-                    }),
-                workers.builders()));
+                    })));
   }
 
   /** Runs numbered tasks. Each thread has one queued at a time, so that builds take turns. */

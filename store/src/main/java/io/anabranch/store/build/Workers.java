@@ -2,14 +2,13 @@ package io.anabranch.store.build;
 
 import io.anabranch.base.Scheduler;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
  * The threads and memory that a node lends to its stores' background work.
  *
- * @param builders runs scans and sorts, at the lowest priority
- * @param chores runs calls that take RocksDB's locks, at normal priority, since the loop may wait
+ * @param builders runs scans and sorts, at low priority
+ * @param chores runs calls that hold RocksDB's locks, at normal priority, since the loop may wait
  *     for those
  * @param sortBytes the memory that each builder thread may sort in
  * @param smallRows the most rows that are copied on the loop, where files would cost more than they
@@ -18,15 +17,20 @@ import java.util.function.Supplier;
  */
 public record Workers(
     Scheduler scheduler,
-    Executor builders,
-    Executor chores,
+    Pool builders,
+    Pool chores,
     int threads,
     int sortBytes,
     long smallRows,
     long leastRangeBytes) {
+  /** Somewhere to run work that blocks. */
+  public interface Pool {
+    <T> CompletableFuture<T> submit(Supplier<T> task);
+  }
+
   /** Runs a chore and waits for it, from code that the scheduler spawned. */
   public <T> T chore(Supplier<T> chore) {
-    return scheduler.await(CompletableFuture.supplyAsync(chore, chores));
+    return scheduler.await(chores.submit(chore));
   }
 
   public void runChore(Runnable chore) {

@@ -58,9 +58,11 @@ public final class Rocks implements AutoCloseable {
       own(new CompactRangeOptions()).setExclusiveManualCompaction(false);
   private final RocksDB database;
   private final Families families;
+  private final boolean repeatable;
   private boolean closed;
 
   public Rocks(Path folder, Tuning tuning, Use use) {
+    repeatable = tuning.repeatable();
     Folders.create(folder);
     try {
       DBOptions options = own(tuning.database());
@@ -207,16 +209,34 @@ public final class Rocks implements AutoCloseable {
   }
 
   private long size(long family, byte[] from, byte[] to) {
-    return call(db -> {
-      try (Slice start = new Slice(from);
-          Slice end = new Slice(to)) {
-        return db.getApproximateSizes(
-                families.handle(family),
-                List.of(new Range(start, end)),
-                SizeApproximationFlag.INCLUDE_FILES,
-                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    return call(db -> repeatable ? measure(db, family, from, to) : estimate(db, family, from, to));
+  }
+
+  private long measure(RocksDB db, long family, byte[] from, byte[] to) {
+    long bytes = 0;
+    try (Scan scan = scan(db, family, from, to)) {
+      while (scan.next()) {
+        bytes += scan.key().length() + scan.value().length();
       }
-    });
+    }
+    return bytes;
+  }
+
+  private Scan scan(RocksDB db, long family, byte[] from, byte[] to) {
+    ColumnFamilyHandle handle = families.handle(family);
+    return new SpaceScan(
+        from, to, SpaceScan.Order.FORWARD, options -> db.newIterator(handle, options), _ -> {});
+  }
+
+  private long estimate(RocksDB db, long family, byte[] from, byte[] to) {
+    try (Slice start = new Slice(from);
+        Slice end = new Slice(to)) {
+      return db.getApproximateSizes(
+              families.handle(family),
+              List.of(new Range(start, end)),
+              SizeApproximationFlag.INCLUDE_FILES,
+              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+    }
   }
 
   /** Deletes the files that lie wholly within a range, even from under open views. Blocks. */
@@ -234,13 +254,7 @@ public final class Rocks implements AutoCloseable {
     byte[] to = Keys.of(toSlot).array();
     run(db -> {
       ColumnFamilyHandle handle = families.handle(family);
-      try (SpaceScan scan =
-          new SpaceScan(
-              from,
-              to,
-              SpaceScan.Order.FORWARD,
-              options -> db.newIterator(handle, options),
-              _ -> {})) {
+      try (Scan scan = scan(db, family, from, to)) {
         if (!scan.next()) {
           return;
         }

@@ -6,6 +6,10 @@ import org.rocksdb.*;
 
 /** Every RocksDB setting, and the cache that a node's stores share. */
 public final class Tuning implements AutoCloseable {
+  /** They run at normal priority, since every file that waits for one slows every read. */
+  private static final int COMPACTIONS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
+
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
 
@@ -15,6 +19,7 @@ public final class Tuning implements AutoCloseable {
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final long writeBufferBytes;
+  private final boolean repeatable;
   private final ColumnFamilyOptions treeFamily;
   private final ColumnFamilyOptions logFamily;
   private final ColumnFamilyOptions idleFamily;
@@ -22,7 +27,12 @@ public final class Tuning implements AutoCloseable {
   private final Options plainFile;
   private final EnvOptions fileWrites;
 
-  public Tuning(long cacheBytes, long writeBufferBytes) {
+  /**
+   * Makes the settings. Repeatable ones, for simulations, start no compactions and take no
+   * estimates, which are random.
+   */
+  public Tuning(long cacheBytes, long writeBufferBytes, boolean repeatable) {
+    this.repeatable = repeatable;
     this.writeBufferBytes = writeBufferBytes;
     // This cache takes no locks, so a builder thread that loses its processor holds up no reader.
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
@@ -35,6 +45,7 @@ public final class Tuning implements AutoCloseable {
     DBOptions database = own(database());
     filteredFile = own(new Options(database, treeFamily));
     plainFile = own(new Options(database, plain));
+    // The builder syncs its own files as they grow.
     fileWrites = own(new EnvOptions(database)).setBytesPerSync(0);
   }
 
@@ -51,6 +62,7 @@ public final class Tuning implements AutoCloseable {
   private ColumnFamilyOptions family(BlockBasedTableConfig table) {
     return own(new ColumnFamilyOptions())
         .setTableFormatConfig(table)
+        .setDisableAutoCompactions(repeatable)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(writeBufferBytes)
         .setArenaBlockSize(256 * KIB)
@@ -79,7 +91,7 @@ public final class Tuning implements AutoCloseable {
         .setStrictBytesPerSync(true)
         .setAvoidUnnecessaryBlockingIO(true)
         .setAllowConcurrentMemtableWrite(false)
-        .setMaxBackgroundJobs(4)
+        .setMaxBackgroundJobs(COMPACTIONS + 1)
         .setMaxFileOpeningThreads(2)
         .setAllowFAllocate(false)
         .setStatsDumpPeriodSec(0)
@@ -87,6 +99,10 @@ public final class Tuning implements AutoCloseable {
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(2)
         .setMaxLogFileSize(8 * MIB);
+  }
+
+  boolean repeatable() {
+    return repeatable;
   }
 
   ColumnFamilyOptions familyOptions(long family, Rocks.Use use) {

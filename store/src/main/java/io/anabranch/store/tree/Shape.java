@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.base.Wire;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -18,6 +19,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,8 @@ public final class Shape {
   final Map<FreezeId, Freeze> freezes;
   final Map<Long, Build> builds;
   private final Map<Space, Set<Space>> images = new HashMap<>();
+
+  private final Supplier<Forest> forest = Suppliers.memoize(this::toForest);
 
   Shape(Map<TreeId, Tree> trees, Map<FreezeId, Freeze> freezes, Map<Long, Build> builds) {
     this.trees = trees;
@@ -111,6 +117,10 @@ public final class Shape {
   }
 
   public Forest forest() {
+    return forest.get();
+  }
+
+  private Forest toForest() {
     Map<TreeId, TreeDef> definitions = new LinkedHashMap<>();
     trees.keySet().stream()
         .sorted(Comparator.comparingLong(TreeId::value))
@@ -138,8 +148,7 @@ public final class Shape {
         readAll(view, Space.BUILDS, Long::valueOf, Build.class));
   }
 
-  static <K, V> Map<K, V> readAll(
-      View view, Space space, java.util.function.LongFunction<K> key, Class<V> type) {
+  static <K, V> Map<K, V> readAll(View view, Space space, LongFunction<K> key, Class<V> type) {
     Map<K, V> records = new LinkedHashMap<>();
     try (Scan scan = view.scan(space)) {
       while (scan.next()) {
@@ -161,7 +170,7 @@ public final class Shape {
   private static <K, V> void writeChanged(
       Writes writes,
       Space space,
-      java.util.function.ToLongFunction<K> number,
+      ToLongFunction<K> number,
       Class<V> type,
       Map<K, V> before,
       Map<K, V> after) {

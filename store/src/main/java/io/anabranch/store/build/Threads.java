@@ -1,0 +1,92 @@
+package io.anabranch.store.build;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * A node's real threads for builds and chores.
+ *
+ * <p>A new thread inherits its creator's low priority and cannot shed it, and waking a virtual
+ * thread may create a carrier. So builder threads wake nobody but a relay, and share no lock with
+ * their callers.
+ */
+public final class Threads implements AutoCloseable {
+  private static final int PRIO_PROCESS = 0;
+  private static final int THIS_THREAD = 0;
+
+  /**
+   * About a tenth of a contended processor. With less, a builder that loses its processor holds up
+   * the garbage collector, and with it every write, for longer.
+   */
+  private static final int NICENESS = 10;
+
+  private final ThreadPoolExecutor builders;
+  private final ThreadPoolExecutor relay = pool(1, named("builder-relay-"));
+  private final ExecutorService chores = Executors.newCachedThreadPool(named("store-chore-"));
+
+  public Threads(int builderCount) {
+    ThreadFactory threads = named("builder-");
+    builders =
+        pool(
+            builderCount,
+            task ->
+                threads.newThread(() -> {
+                  lowerPriority();
+                  task.run();
+                }));
+    relay.prestartCoreThread();
+  }
+
+  public <T> CompletableFuture<T> build(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, builders).whenCompleteAsync((_, _) -> {}, relay);
+  }
+
+  public <T> CompletableFuture<T> chore(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, chores);
+  }
+
+  private static ThreadFactory named(String prefix) {
+    return Thread.ofPlatform().daemon().name(prefix, 0).factory();
+  }
+
+  private static ThreadPoolExecutor pool(int size, ThreadFactory threads) {
+    return new ThreadPoolExecutor(
+        size, size, 0, TimeUnit.SECONDS, new LinkedTransferQueue<>(), threads);
+  }
+
+  /**
+   * Java's own priorities do nothing on Linux, and elsewhere this call would slow the whole
+   * process.
+   */
+  private static void lowerPriority() {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return;
+    }
+    Linker linker = Linker.nativeLinker();
+    var integer = ValueLayout.JAVA_INT;
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(integer, integer, integer, integer))
+          .invoke(PRIO_PROCESS, THIS_THREAD, NICENESS);
+    } catch (Throwable e) {
+      throw new IllegalStateException("could not lower the builder's priority", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    List.of(builders, relay, chores).forEach(ExecutorService::shutdown);
+  }
+}
