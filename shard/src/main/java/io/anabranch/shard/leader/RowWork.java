@@ -118,10 +118,7 @@ final class RowWork {
     }
     Bytes entry = rules.entry(index, key, row);
     return entry != null
-        && arguments.ranges().stream()
-            .anyMatch(range ->
-                entry.compareTo(range.from()) >= 0
-                    && (range.to() == null || entry.compareTo(range.to()) < 0));
+        && arguments.ranges().stream().anyMatch(range -> CommittedRows.contains(range, entry));
   }
 
   private void replace(Bytes key, Bytes before, Bytes assigned) {

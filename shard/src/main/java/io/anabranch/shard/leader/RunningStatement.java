@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunningStatement {
   private static final int ROWS_PER_TURN = 128;
+  private static final int MANY_ROWS = 32;
 
   private final Reads reads;
   private final Transactions transactions;
@@ -116,6 +117,9 @@ final class RunningStatement {
     misfits = database.hasMisfits(table, store);
     inserts = operation instanceof Operation.Insert;
     if (inserts) {
+      if (arguments.rows().size() >= MANY_ROWS) {
+        access.expectManyNewKeys();
+      }
       take(arguments.rows());
       return;
     }

@@ -25,7 +25,7 @@ final class TableAccess {
   private final TableRules rules;
   private final TableId table;
   private final Term term;
-  private TableReader committed;
+  private final CommittedRows committed;
 
   TableAccess(
       Transactions transactions,
@@ -39,12 +39,16 @@ final class TableAccess {
     this.rules = rules;
     this.table = rules.table().id();
     this.term = term;
-    this.committed = reader();
+    this.committed = new CommittedRows(reader());
   }
 
   /** Starts a new task: since the last one, a branch may have moved the table to other trees. */
   void refresh() {
-    committed = reader();
+    committed.readFrom(reader());
+  }
+
+  void expectManyNewKeys() {
+    committed.expectManyNewKeys();
   }
 
   private TableReader reader() {
@@ -89,7 +93,7 @@ final class TableAccess {
   /** Returns the key of a row that has the value. Only its lock makes the absence of one last. */
   @Nullable Bytes holderOf(UniqueValue value) {
     var candidates = new ArrayList<>(transaction.writes.takersOf(value));
-    try (RowCursor entries = committed.scanIndex(value.index(), value.entries(), false)) {
+    try (RowCursor entries = committed.table().scanIndex(value.index(), value.entries(), false)) {
       while (entries.next()) {
         candidates.add(rules.codec().key(entries.value()));
       }

@@ -17,7 +17,7 @@ final class UnappliedRows {
   private final Map<LockKey, Proposed> rows = new HashMap<>();
 
   @Nullable RowChange find(LockKey row) {
-    Proposed proposed = rows.get(row);
+    Proposed proposed = rows.isEmpty() ? null : rows.get(row);
     return proposed == null ? null : proposed.change();
   }
 

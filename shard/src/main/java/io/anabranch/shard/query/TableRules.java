@@ -9,6 +9,7 @@ import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowView;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
@@ -43,6 +44,7 @@ public final class TableRules {
   private final Layout layout;
   private final RowCodec codec;
   private final Frame frame;
+  private final RowView view;
   private final int shardKeyField;
   private final List<Computed> generated = new ArrayList<>();
   private final List<Condition> checks = new ArrayList<>();
@@ -54,6 +56,7 @@ public final class TableRules {
     this.table = table;
     this.layout = table.layout();
     this.codec = new RowCodec(layout);
+    this.view = new RowView(layout);
     this.frame = new Frame(layout);
     this.shardKeyField = field(table.shardKey());
     for (int field = 0; field < table.columns().size(); field++) {
@@ -108,8 +111,9 @@ public final class TableRules {
   /** Throws if the row breaks a rule other than uniqueness. */
   public void validate(Bytes row) {
     List<Column> columns = table.columns();
+    view.wrap(row);
     for (int field = 0; field < columns.size(); field++) {
-      if (columns.get(field).notNull() && codec.get(row, field) == null) {
+      if (columns.get(field).notNull() && view.isNull(field)) {
         throw Violations.notNull(this, columns.get(field), row);
       }
     }

@@ -1,9 +1,11 @@
 package io.anabranch.shard.state;
 
+import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction can lock.
@@ -16,6 +18,24 @@ public record LockKey(DatabaseId database, Kind kind, long object, Bytes value) 
     ROW,
     UNIQUE_VALUE,
     ADVISORY
+  }
+
+  /** Neighbouring keys collide often under the usual hash of bytes, and a load locks many. */
+  @Override
+  public int hashCode() {
+    return Long.hashCode(
+        Hashing.farmHashFingerprint64().hashBytes(value.array()).asLong()
+            + 31 * object
+            + database.value());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof LockKey that
+        && object == that.object
+        && kind == that.kind
+        && value.equals(that.value)
+        && database.equals(that.database);
   }
 
   public static LockKey row(DatabaseId database, TableId table, Bytes key) {
