@@ -80,8 +80,8 @@ final class RocksDonor implements Store.Donor {
   @Override
   public void stage(Map<TreeId, TreeId> trees) {
     Map<Long, Long> families = new HashMap<>();
-    try (View view = rocks.view();
-        Writes writes = new Writes(target)) {
+    try (View view = rocks.view()) {
+      Writes writes = new Writes(target);
       Shape shape = Shape.read(view);
       Map<TreeId, Spaces> staged = new HashMap<>();
       trees.forEach((theirs, ours) ->

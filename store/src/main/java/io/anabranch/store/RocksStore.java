@@ -259,7 +259,7 @@ final class RocksStore implements Store, Ledger.Listener {
     builder.stop();
 
     rocks.close();
-    ledger.close();
+
     storage.closed(this);
   }
 }

@@ -183,12 +183,8 @@ public final class Rocks implements AutoCloseable {
     return Optional.ofNullable(value).map(Bytes::wrap);
   }
 
-  ReadOptions latest() {
-    return latest;
-  }
-
-  void write(WriteBatchWithIndex batch) {
-    run(db -> db.write(unlogged, batch));
+  WriteOptions unlogged() {
+    return unlogged;
   }
 
   public View view() {
@@ -222,7 +218,7 @@ public final class Rocks implements AutoCloseable {
     return bytes;
   }
 
-  private Scan scan(RocksDB db, long family, byte[] from, byte[] to) {
+  Scan scan(RocksDB db, long family, byte[] from, byte[] to) {
     ColumnFamilyHandle handle = families.handle(family);
     return new SpaceScan(
         from, to, SpaceScan.Order.FORWARD, options -> db.newIterator(handle, options), _ -> {});

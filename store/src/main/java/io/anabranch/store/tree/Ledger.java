@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The store's committed state, and the only way to change it: one step at a time, on the loop. */
-public final class Ledger implements AutoCloseable {
+public final class Ledger {
   /** Hears of each step once it is visible. */
   public interface Listener {
     void written(long bytes);
@@ -175,14 +175,9 @@ public final class Ledger implements AutoCloseable {
     step.commit();
   }
 
-  @Override
-  public void close() {
-    writer.writes().close();
-  }
-
   /** One atomic step: a caller's batch, or a piece of a build. */
   public final class Step implements Batch {
-    private final Map<Bytes, @Nullable Bytes> meta = new HashMap<>();
+
     private ChangeLog log = header.log();
     private @Nullable Consumer<ShapeEditor> edit;
 
@@ -214,12 +209,14 @@ public final class Ledger implements AutoCloseable {
 
     @Override
     public void putMeta(Bytes key, Bytes value) {
-      meta.put(key, value);
+      requireOpen();
+      writer.writes().set(Space.META, key, value);
     }
 
     @Override
     public void deleteMeta(Bytes key) {
-      meta.put(key, null);
+      requireOpen();
+      writer.writes().set(Space.META, key, null);
     }
 
     @Override
@@ -253,7 +250,7 @@ public final class Ledger implements AutoCloseable {
     public void commit(long appliedIndex) {
       requireOpen();
       open = null;
-      meta.forEach((key, value) -> writer.writes().set(Space.META, key, value));
+
       if (edit == null) {
         write(appliedIndex);
         return;
