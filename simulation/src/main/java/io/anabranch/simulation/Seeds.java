@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * -DfirstSeed=N} where they start, and {@code -Dseed=N} replays one and prints what happens.
  */
 public final class Seeds {
-  private static final int FAILURES_SHOWN = 10;
+  private static final int FAILURES_SHOWN = Integer.getInteger("failures", 10);
   private static final int SUMMARY_CHARACTERS = 120;
 
   static {

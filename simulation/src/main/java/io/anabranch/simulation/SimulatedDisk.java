@@ -104,6 +104,7 @@ public final class SimulatedDisk {
   /** Returns the disk as one process sees it, which is not at all once that has crashed. */
   public Disk mount(SimulatedProcess process) {
     syncsUntilCrash = 0;
+    fullUntil = 0;
     return new Mount(process);
   }
 

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What a user outside the cluster does: run SQL on some gateway, and call some catalog replica. */
@@ -77,8 +78,12 @@ final class Client {
     }
   }
 
-  /** Calls the API until it answers, under one request id, and throws a refusal. */
   <Q, R> R call(Endpoint<Q, R> endpoint, String name, Q request) {
+    return callUntil(endpoint, name, request, _ -> true);
+  }
+
+  /** Calls the API, under one request id, until it gives a final answer. Throws a refusal. */
+  <Q, R> R callUntil(Endpoint<Q, R> endpoint, String name, Q request, Predicate<R> isFinal) {
     var call =
         new ApiCall(
             endpoint.method().name(),
@@ -93,7 +98,10 @@ final class Client {
               .flatMap(api -> inside(api.process(), () -> Optional.of(api.catalog().answer(call))));
       world.trace(() -> call + " gave " + answer.map(ApiCall.Answer::body));
       if (answer.isPresent() && answer.get().status() != Problem.Kind.UNAVAILABLE.status()) {
-        return read(endpoint, answer.get());
+        R value = read(endpoint, answer.get());
+        if (isFinal.test(value)) {
+          return value;
+        }
       }
       director.sleep(RETRY);
     }

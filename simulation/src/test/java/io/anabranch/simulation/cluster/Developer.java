@@ -5,6 +5,7 @@ import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem;
+import io.anabranch.api.Verification;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.frontend.SqlConnection;
@@ -33,7 +34,16 @@ final class Developer {
       CREATE UNIQUE INDEX one_seat_each ON seats (flight, holder)\
       """;
 
+  private static final String NEW_KEY =
+      "; ALTER TABLE entries DROP CONSTRAINT entries_pkey, ADD PRIMARY KEY (account, amount, transfer)";
+
+  /** It cannot be undone on a row, so other branches must hold until they rebase. */
+  private static final String REWRITE =
+      "; ALTER TABLE accounts ALTER COLUMN name TYPE int USING length(name)";
+
   private final World world;
+  private final boolean rewrites;
+  private final String change;
   private final Client client;
   private final Ledger ledger;
   private final Application application;
@@ -47,6 +57,8 @@ final class Developer {
     this.ledger = ledger;
     this.application = application;
     this.director = director;
+    rewrites = world.chance(0.25);
+    change = CHANGE + (world.chance(0.25) ? NEW_KEY : "") + (rewrites ? REWRITE : "");
   }
 
   void createTables() {
@@ -88,7 +100,24 @@ final class Developer {
     } else {
       merge();
     }
+    if (reached.containsKey(BYSTANDER) && (rewrites || world.chance(0.3))) {
+      look(BYSTANDER);
+      client.finish(client.call(Endpoint.REBASE, BYSTANDER));
+      world.count(rewrites ? "rebase of a held branch" : "rebase");
+    }
     browse();
+    if (world.chance(0.2)) {
+      reached.keySet().forEach(branch -> client.finish(client.call(Endpoint.DROP, branch)));
+      reached.clear();
+      create("fresh");
+      browse();
+    }
+  }
+
+  private void verify(String branch) {
+    Verification verification =
+        client.callUntil(Endpoint.VERIFY, branch, Messages.Empty.EMPTY, Verification::finished);
+    world.check(verification.equal(), "a branch verifies against production", branch, verification);
   }
 
   private void create(String branch) {
@@ -101,7 +130,7 @@ final class Developer {
       String branch = world.pick(List.copyOf(reached.keySet()));
       application.noteOnBranch(branch);
       look(branch);
-      if (world.chance(0.5)) {
+      while (world.chance(0.6)) {
         whilePaused(
             branch,
             () -> director.sleep(world.between(Duration.ofMillis(10), Duration.ofSeconds(1))));
@@ -147,7 +176,7 @@ final class Developer {
     while (!client.insist(
         CHANGED, sql -> sql.run("SELECT * FROM accounts LIMIT 1").getFirst().size() > 3)) {
       try {
-        client.attempt(CHANGED, sql -> sql.run(CHANGE));
+        client.attempt(CHANGED, sql -> sql.run(change));
       } catch (SqlConnection.Failure e) {
         if (!Set.of(
                 SqlState.NUMERIC_VALUE_OUT_OF_RANGE.code(),
@@ -181,6 +210,7 @@ final class Developer {
     return switch (status.state()) {
       case CANCELLED -> restart();
       case BLOCKED -> apply();
+      case READY -> client.call(Endpoint.MERGE_SWAP, CHANGED);
       default -> throw new AssertionError("a merge without conflicts stopped: " + status);
     };
   }
@@ -201,7 +231,7 @@ final class Developer {
   }
 
   private MergeStatus apply() {
-    return client.call(Endpoint.MERGE_APPLY, CHANGED, new Messages.Apply(false));
+    return client.call(Endpoint.MERGE_APPLY, CHANGED, new Messages.Apply(world.chance(0.2)));
   }
 
   private MergeStatus cancel() {
@@ -224,9 +254,7 @@ final class Developer {
     auditIndex(Ledger.PRODUCTION, production);
     for (String branch : List.copyOf(reached.keySet())) {
       var positions = new Messages.WaitFor(List.copyOf(production.after().values()));
-      while (!client.call(Endpoint.WAIT, branch, positions).reached()) {
-        director.sleep(Duration.ofMillis(100));
-      }
+      client.callUntil(Endpoint.WAIT, branch, positions, Messages.Waited::reached);
       View view = look(branch);
       ledger.expectConsistent(view);
       world.check(
@@ -234,6 +262,7 @@ final class Developer {
           "a branch catches up with production",
           branch);
       auditIndex(branch, view);
+      verify(branch);
     }
     ledger.checkViews();
   }

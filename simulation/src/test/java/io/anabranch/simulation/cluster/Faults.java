@@ -4,6 +4,8 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.simulation.SimulatedDisk;
+import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -50,7 +52,8 @@ final class Faults {
                     Machine::stopCleanly,
                     this::cutLink,
                     this::loseDisk,
-                    this::moveLeaders))
+                    this::moveLeaders,
+                    this::upset))
             .accept(victim);
       }
     }
@@ -105,6 +108,22 @@ final class Faults {
   private void loseDisk(Machine victim) {
     if (lostADisk.add(victim.kind)) {
       victim.loseDisk();
+    }
+  }
+
+  private void upset(Machine victim) {
+    switch (world.random().nextInt(4)) {
+      case 0 ->
+          targets.stream()
+              .filter(machine -> machine.kind == victim.kind)
+              .forEach(machine -> machine.process().crash());
+      case 1 -> victim.disks().forEach(disk -> disk.fillFor(length()));
+      case 2 -> victim.disks().forEach(SimulatedDisk::crashWhileSyncing);
+      default -> {
+        SimulatedProcess slowed = victim.process();
+        slowed.stallWithChance(0.05);
+        world.after(length(), () -> slowed.stallWithChance(0));
+      }
     }
   }
 

@@ -163,7 +163,9 @@ final class Ledger {
       if (transfer.database.equals(PRODUCTION) && !transfer.positions.isEmpty()) {
         for (int account : transfer.amounts.keySet()) {
           int shard = shardOfAccount.get(account);
-          long position = transfer.positions.get(shard);
+          long position = transfer.positions.getOrDefault(shard, 0L);
+          world.check(
+              position > 0, "a commit has a position on each shard that it wrote", transfer);
           world.check(
               seen.containsKey(account)
                   ? position <= view.after().get(shard)

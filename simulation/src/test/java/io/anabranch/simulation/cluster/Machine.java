@@ -71,6 +71,10 @@ final class Machine {
     return groups;
   }
 
+  java.util.Collection<SimulatedDisk> disks() {
+    return disks.values();
+  }
+
   void onFailpoint(BiConsumer<Machine, String> listener) {
     failpoints = listener;
   }

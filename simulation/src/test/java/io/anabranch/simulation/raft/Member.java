@@ -52,7 +52,7 @@ final class Member {
     needsInstall = false;
     whileDown.run();
     whileDown = () -> {};
-    disk.fillFor(Duration.ZERO);
+
     process = new SimulatedProcess(world, id + "." + lives++);
     process.stallWithChance(writing ? world.pick(List.of(0.0, 0.001, 0.01)) : 0);
     process.onCrash(() ->
