@@ -53,3 +53,5 @@ SELECT * FROM seeded ORDER BY id;
 CREATE TABLE unseeded (id int PRIMARY KEY) \; INSERT INTO unseeded VALUES (1) \; INSERT INTO unseeded VALUES (1);
 CREATE TABLE unseeded (id int PRIMARY KEY, n int GENERATED ALWAYS AS (-id) STORED CHECK (n > 0)) \; INSERT INTO unseeded VALUES (1);
 SELECT * FROM unseeded;
+SELECT pg_try_advisory_lock(1), pg_advisory_lock(1), pg_try_advisory_xact_lock(1);
+SELECT pg_advisory_unlock(1), pg_advisory_unlock(1);

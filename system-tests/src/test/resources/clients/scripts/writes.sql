@@ -30,3 +30,6 @@ INSERT INTO ids (v) VALUES ('a'), ('b') RETURNING *;
 INSERT INTO ids DEFAULT VALUES RETURNING *;
 INSERT INTO ids (fixed) VALUES (1);
 INSERT INTO ids (fixed) OVERRIDING SYSTEM VALUE VALUES (1) RETURNING *;
+INSERT INTO ids (id) VALUES (500);
+SELECT setval(pg_get_serial_sequence('ids', 'id'), max(id)) FROM ids;
+INSERT INTO ids DEFAULT VALUES RETURNING id;

@@ -2,6 +2,7 @@ package io.anabranch.gateway.copy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -16,8 +17,8 @@ final class BinaryReader extends RecordReader {
 
   private boolean started;
 
-  BinaryReader(Supplier<Optional<ByteBuffer>> chunks) {
-    super(chunks);
+  BinaryReader(Supplier<Optional<ByteBuffer>> chunks, MemoryBudget.Account memory) {
+    super(chunks, memory);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.gateway.exec.Slots;
+import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.wire.FatalException;
@@ -51,6 +52,9 @@ import org.jspecify.annotations.Nullable;
  * layout.
  */
 public final class CopyIn {
+  /** For the batch that is being filled and the one that is on its way. */
+  private static final int BATCHES_HEAP_BYTES = 8 << 20;
+
   private static final int SHOWN_CHARACTERS = 100;
 
   /** How rows are inserted under one version of the schema. */
@@ -94,10 +98,11 @@ public final class CopyIn {
     CopyColumns.announce('G', options, columns.size(), output);
     output.flush();
     Supplier<Optional<ByteBuffer>> chunks = () -> nextChunk(input);
+    MemoryBudget.Account memory = session.services().memory().open();
     RecordReader records =
         options.format() == Copy.Format.BINARY
-            ? new BinaryReader(chunks)
-            : new LineReader(chunks, options, names());
+            ? new BinaryReader(chunks, memory)
+            : new LineReader(chunks, memory, options, names());
     Slots slots = new Slots(0);
     List<Formula> defaults =
         Formula.all(
@@ -107,7 +112,9 @@ public final class CopyIn {
                         ? new Expr.Constant(column.type(), null)
                         : Defaults.of(column, slots))
                 .toList());
-    try (Execution execution = new Execution(session, slots, List.of())) {
+    try (memory;
+        Execution execution = new Execution(session, slots, List.of())) {
+      memory.reserve(BATCHES_HEAP_BYTES, "COPY");
       load(records, defaults, execution);
       records.drain();
       return count;
@@ -127,6 +134,7 @@ public final class CopyIn {
     List<Object> row = Arrays.asList(values);
     RowBatch batch = new RowBatch(parsedTarget, execution.shardCount());
     for (boolean header = options.header(); next(records); header = false) {
+      execution.checkCancelled();
       if (header) {
         continue;
       }
@@ -198,7 +206,7 @@ public final class CopyIn {
 
   private void send(RowBatch parsed) {
     awaitSent();
-    session.cancellation().check();
+
     RowBatch batch = destination.target().table().equals(table) ? parsed : carriedOver(parsed);
     Plan plan = destination.step().plan();
     sent =

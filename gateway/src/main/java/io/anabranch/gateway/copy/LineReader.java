@@ -3,6 +3,7 @@ package io.anabranch.gateway.copy;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -34,8 +35,12 @@ final class LineReader extends RecordReader {
   private Ending ending = Ending.UNKNOWN;
   private int endingLength;
 
-  LineReader(Supplier<Optional<ByteBuffer>> chunks, Copy.Options format, List<String> columns) {
-    super(chunks);
+  LineReader(
+      Supplier<Optional<ByteBuffer>> chunks,
+      MemoryBudget.Account memory,
+      Copy.Options format,
+      List<String> columns) {
+    super(chunks, memory);
     this.csv = format.format() == Copy.Format.CSV;
     this.delimiter = (byte) format.delimiter();
     this.quote = (byte) format.quote();

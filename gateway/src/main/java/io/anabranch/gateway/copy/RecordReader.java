@@ -3,6 +3,7 @@ package io.anabranch.gateway.copy;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
@@ -13,6 +14,7 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
   private static final int NULL = -1;
 
   private final Supplier<Optional<ByteBuffer>> chunks;
+  private final MemoryBudget.Account memory;
   private boolean exhausted;
   private int[] starts = new int[16];
   private int[] ends = new int[16];
@@ -26,8 +28,9 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
   int limit;
   long line;
 
-  RecordReader(Supplier<Optional<ByteBuffer>> chunks) {
+  RecordReader(Supplier<Optional<ByteBuffer>> chunks, MemoryBudget.Account memory) {
     this.chunks = chunks;
+    this.memory = memory;
   }
 
   /** Reads the next record, or returns false at the end of the data. */
@@ -65,6 +68,9 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
   }
 
   final void addField(int start, int end) {
+    if (fieldCount > Limits.RESULT_COLUMNS) {
+      throw malformed("extra data after last expected column");
+    }
     if (fieldCount == starts.length) {
       starts = Arrays.copyOf(starts, 2 * fieldCount);
       ends = Arrays.copyOf(ends, 2 * fieldCount);
@@ -106,10 +112,12 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
     }
     int length = chunk.remaining();
     if (limit + length > buffer.length) {
-      byte[] target =
+      int size =
           kept + length > buffer.length
-              ? new byte[Math.max(kept + length, 2 * buffer.length)]
-              : buffer;
+              ? Math.max(kept + length, 2 * buffer.length)
+              : buffer.length;
+      memory.reserve(size - buffer.length, "a row of COPY data");
+      byte[] target = size == buffer.length ? buffer : new byte[size];
       System.arraycopy(buffer, position, target, 0, kept);
       buffer = target;
       position = 0;

@@ -1,6 +1,8 @@
 package io.anabranch.gateway.exec;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression that the gateway evaluates, over {@link Slots} alone. */
 public final class Formula {
-  static final Layout NO_ROW = new Layout(List.of(), List.of());
+  public static final Layout NO_ROW = new Layout(List.of(), List.of());
 
   private final Type type;
   private final Evaluator evaluator;
@@ -32,8 +34,15 @@ public final class Formula {
 
   public static List<Object> evaluate(List<Formula> formulas, Execution execution) {
     Object[] values = new Object[formulas.size()];
+    long bytes = 0;
     for (int i = 0; i < values.length; i++) {
       values[i] = formulas.get(i).evaluate(execution);
+      bytes += RowSizes.content(values[i]);
+      if (bytes > Limits.MESSAGE_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a computed row is over the limit of " + Limits.MESSAGE_BYTES + " bytes");
+      }
     }
     return Arrays.asList(values);
   }

@@ -36,8 +36,8 @@ public final class Groups {
     for (int i = 0; i < group.size(); i++) {
       Object argument = row.get(keyCount + i);
       if (argument != null) {
-        if (aggregates.get(i).distinct()) {
-          execution.hold(List.of(argument), "an aggregate with DISTINCT");
+        if (grows(aggregates.get(i))) {
+          execution.hold(List.of(argument), "an aggregate");
         }
         group.get(i).add(argument);
       }
@@ -49,8 +49,8 @@ public final class Groups {
     List<Accumulator> group = group(row);
     for (int i = 0; i < group.size(); i++) {
       Bytes state = (Bytes) row.get(keyCount + i);
-      if (aggregates.get(i).distinct()) {
-        execution.hold(Collections.nCopies(8, state), "an aggregate with DISTINCT");
+      if (grows(aggregates.get(i))) {
+        execution.hold(Collections.nCopies(8, state), "an aggregate");
       }
       group.get(i).merge(state);
     }
@@ -65,6 +65,10 @@ public final class Groups {
               group.getValue().forEach(accumulator -> row.add(accumulator.result()));
               return row;
             }));
+  }
+
+  private static boolean grows(Aggregate aggregate) {
+    return aggregate.distinct() || aggregate.function() == Aggregate.Function.STRING_AGG;
   }
 
   private List<Accumulator> group(List<Object> row) {

@@ -4,27 +4,31 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.type.Json;
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the heap that a decoded row takes. */
 final class RowSizes {
   private static final int ROW_OVERHEAD = 96;
-  private static final int VALUE_OVERHEAD = 32;
+  private static final int VALUE_OVERHEAD = 40;
 
   private RowSizes() {}
 
   static long of(List<Object> row) {
     long bytes = ROW_OVERHEAD;
     for (Object value : row) {
-      bytes +=
-          VALUE_OVERHEAD
-              + switch (value) {
-                case String text -> VALUE_OVERHEAD + 2L * text.length();
-                case Bytes binary -> VALUE_OVERHEAD + binary.length();
-                case Json json -> 4L * json.toString().length();
-                case BigDecimal number -> VALUE_OVERHEAD + number.precision() / 2;
-                case null, default -> 0;
-              };
+      bytes += VALUE_OVERHEAD + 2 * content(value);
     }
     return bytes;
+  }
+
+  /** Returns the length of a value whose length varies, and 0 for any other. */
+  static long content(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case Bytes binary -> binary.length();
+      case Json json -> json.toString().length();
+      case BigDecimal number -> number.precision();
+      case null, default -> 0;
+    };
   }
 }

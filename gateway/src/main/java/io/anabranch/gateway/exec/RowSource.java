@@ -1,7 +1,9 @@
 package io.anabranch.gateway.exec;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -150,17 +152,28 @@ public interface RowSource extends AutoCloseable {
     };
   }
 
-  /** Returns the rows of each open source in turn. */
-  static RowSource chain(List<RowSource> sources) {
-    return sources.size() == 1
-        ? sources.getFirst()
-        : concat(sources.stream().<Supplier<RowSource>>map(source -> () -> source).toList());
+  /** Takes a row from each source in turn, which keeps all of them busy. */
+  static RowSource interleave(List<RowSource> sources) {
+    Deque<RowSource> waiting = new ArrayDeque<>(sources);
+    return () -> {
+      for (RowSource source = waiting.poll(); source != null; source = waiting.poll()) {
+        List<Object> row = source.next();
+        if (row != null) {
+          waiting.add(source);
+          return row;
+        }
+      }
+      return null;
+    };
   }
 
   /** Merges sources that are each in order. With no keys, that is one after another. */
   static RowSource merge(List<RowSource> sources, RowOrder order) {
-    if (sources.size() == 1 || order.keys().isEmpty()) {
-      return chain(sources);
+    if (sources.size() == 1) {
+      return sources.getFirst();
+    }
+    if (order.keys().isEmpty()) {
+      return concat(sources.stream().<Supplier<RowSource>>map(source -> () -> source).toList());
     }
     record Head(List<Object> row, RowSource rest) {}
     var heads = new java.util.PriorityQueue<Head>(Comparator.comparing(Head::row, order));

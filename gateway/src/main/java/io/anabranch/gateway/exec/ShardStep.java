@@ -89,6 +89,8 @@ public final class ShardStep {
   public static RowSource rows(Execution execution, Result result, RowOrder order) {
     List<RowSource> streams =
         result.streams().stream().<RowSource>map(stream -> stream::next).toList();
-    return execution.owning(RowSource.merge(streams, order), result::close);
+    return execution.owning(
+        order.keys().isEmpty() ? RowSource.interleave(streams) : RowSource.merge(streams, order),
+        result::close);
   }
 }

@@ -93,7 +93,10 @@ public final class Sorter {
   }
 
   private RowSource sortHeld() {
-    rows.sort(order);
+    rows.sort((left, right) -> {
+      execution.checkCancelled();
+      return order.compare(left, right);
+    });
     return RowSource.of(rows).slice(0, limit);
   }
 

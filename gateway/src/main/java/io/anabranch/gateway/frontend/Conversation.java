@@ -2,6 +2,8 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.Settings;
@@ -17,6 +19,7 @@ import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.Write;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +41,7 @@ final class Conversation implements AutoCloseable {
   private final StatementCache cache;
   private final MessageReader input;
   private final MessageWriter output;
-  private final NamedObjects objects = new NamedObjects();
+  private final NamedObjects objects;
   private final PortalRunner runner;
   private @Nullable Settings reported;
   private boolean skippingToSync;
@@ -56,6 +59,7 @@ final class Conversation implements AutoCloseable {
     this.cache = cache;
     this.input = input;
     this.output = output;
+    this.objects = new NamedObjects(session.services().memory());
     this.runner = new PortalRunner(session, objects, input, output);
   }
 
@@ -110,8 +114,9 @@ final class Conversation implements AutoCloseable {
 
   @Override
   public void close() {
-    objects.closePortals();
+    objects.close();
     work.rollback();
+    session.advisoryLocks().unlockAll();
   }
 
   private void dispatch(Message message) {
@@ -142,7 +147,13 @@ final class Conversation implements AutoCloseable {
     message.expectEnd();
     objects.closeStatement("");
     objects.closePortal("");
-    List<Parsed> statements = Parser.parse(text);
+    try (MemoryBudget.Account memory = session.services().memory().open()) {
+      memory.reserve((long) text.length() * Limits.HEAP_PER_STATEMENT_BYTE, "a statement");
+      runAll(Parser.parse(text));
+    }
+  }
+
+  private void runAll(List<Parsed> statements) {
     if (statements.isEmpty()) {
       output.empty('I');
     }
@@ -178,14 +189,16 @@ final class Conversation implements AutoCloseable {
                       () -> SqlException.unsupported("a parameter of the type with OID " + oid)));
     }
     message.expectEnd();
-    if (name.isEmpty()) {
-      objects.closeStatement(name);
-    }
-    SharedStatement shared = cache.prepare(session.databaseId(), text, declared);
-    if (shared != null) {
-      runner.requireUsable(shared.statement());
-    }
-    objects.add(name, new PreparedStatement(shared, parameterTypes(shared)));
+    objects.prepare(
+        name,
+        text.length(),
+        () -> {
+          SharedStatement shared = cache.prepare(session.databaseId(), text, declared);
+          if (shared != null) {
+            runner.requireUsable(shared.statement());
+          }
+          return new PreparedStatement(shared, parameterTypes(shared));
+        });
     output.empty('1');
   }
 
@@ -283,6 +296,13 @@ final class Conversation implements AutoCloseable {
     Portal portal = objects.portal(name);
     if (waiting != null && !waiting.equals(portal)) {
       describePortal(waiting);
+    }
+    // A write that Sync follows commits by itself, in one round trip, and is retried if need be.
+    // Waiting to see is safe, since the client gets no answer before it sends Sync or Flush.
+    if (work.isEmpty()
+        && portal.statement.shared != null
+        && portal.statement.shared.statement() instanceof Write) {
+      input.awaitMore();
     }
     runner.execute(
         portal,

@@ -3,25 +3,47 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MemoryBudget;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A connection's prepared statements and portals. Those with the empty name are replaced freely.
+ * A connection's prepared statements and portals, and the memory that they hold. Those with the
+ * empty name are replaced freely.
  */
-final class NamedObjects {
-  private final Map<String, PreparedStatement> statements = new HashMap<>();
-  private final Map<String, Portal> portals = new HashMap<>();
+final class NamedObjects implements AutoCloseable {
+  private record Entry<T>(T object, long bytes) {}
 
-  void add(String name, PreparedStatement statement) {
+  private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
+  private final Map<String, Entry<Portal>> portals = new HashMap<>();
+  private final MemoryBudget.Account memory;
+
+  NamedObjects(MemoryBudget budget) {
+    this.memory = budget.open();
+  }
+
+  /** Makes a statement from text of this length, if there is room for it. */
+  void prepare(String name, int textLength, Supplier<PreparedStatement> statement) {
     checkFree(statements, name, SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement");
-    statements.put(name, statement);
+    closeStatement(name);
+    long bytes = (long) textLength * Limits.HEAP_PER_STATEMENT_BYTE;
+    memory.reserve(bytes, "prepared statements");
+    try {
+      statements.put(name, new Entry<>(statement.get(), bytes));
+    } catch (RuntimeException e) {
+      memory.release(bytes);
+      throw e;
+    }
   }
 
   void add(String name, Portal portal) {
     checkFree(portals, name, SqlState.DUPLICATE_CURSOR, "portal");
     closePortal(name);
-    portals.put(name, portal);
+    long bytes = portal.parameterBytes();
+    memory.reserve(bytes, "portals");
+    portals.put(name, new Entry<>(portal, bytes));
   }
 
   PreparedStatement statement(String name) {
@@ -33,33 +55,51 @@ final class NamedObjects {
   }
 
   void closeStatement(String name) {
-    statements.remove(name);
+    remove(statements, name);
   }
 
   void closeStatements() {
-    statements.keySet().removeIf(name -> !name.isEmpty());
+    statements.keySet().stream()
+        .filter(name -> !name.isEmpty())
+        .toList()
+        .forEach(this::closeStatement);
   }
 
   void closePortal(String name) {
-    Portal portal = portals.remove(name);
+    Portal portal = remove(portals, name);
     if (portal != null) {
       portal.close();
     }
   }
 
   void closePortals() {
-    if (!portals.isEmpty()) {
-      portals.values().forEach(Portal::close);
-      portals.clear();
+    while (!portals.isEmpty()) {
+      closePortal(portals.keySet().iterator().next());
     }
   }
 
-  private static <T> T find(Map<String, T> objects, String name, SqlState state, String kind) {
-    T found = objects.get(name);
+  @Override
+  public void close() {
+    closePortals();
+    memory.close();
+  }
+
+  private <T> @Nullable T remove(Map<String, Entry<T>> objects, String name) {
+    Entry<T> entry = objects.remove(name);
+    if (entry == null) {
+      return null;
+    }
+    memory.release(entry.bytes());
+    return entry.object();
+  }
+
+  private static <T> T find(
+      Map<String, Entry<T>> objects, String name, SqlState state, String kind) {
+    Entry<T> found = objects.get(name);
     if (found == null) {
       throw new SqlException(state, kind + " \"" + name + "\" does not exist");
     }
-    return found;
+    return found.object();
   }
 
   private static void checkFree(Map<String, ?> objects, String name, SqlState state, String kind) {

@@ -71,6 +71,14 @@ final class Portal implements AutoCloseable {
     return Arrays.asList(values);
   }
 
+  long parameterBytes() {
+    long bytes = 0;
+    for (byte[] parameter : parameters) {
+      bytes += Integer.BYTES + (parameter == null ? 0 : parameter.length);
+    }
+    return bytes;
+  }
+
   @Override
   public void close() {
     finished = true;

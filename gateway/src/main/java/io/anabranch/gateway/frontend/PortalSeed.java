@@ -30,6 +30,11 @@ record PortalSeed(Session session, Portal portal, SharedStatement statement, Wri
   }
 
   @Override
+  public long bytes() {
+    return statement.parsed().text().length() + portal.parameterBytes();
+  }
+
+  @Override
   public String table() {
     return parsed.table().name().name();
   }

@@ -2,15 +2,17 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Typing;
-import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -20,74 +22,80 @@ import org.jspecify.annotations.Nullable;
  * Turns the rows of a statement that was planned again into the columns that were described before.
  */
 final class Reshaper {
+  /** Makes one described column, if the value survives the way there and back. */
+  private record Conversion(ResultColumn column, Evaluator value, Evaluator isExact) {
+    @Nullable Object apply(Frame frame) {
+      try {
+        if (isExact.test(frame)) {
+          return value.evaluate(frame);
+        }
+      } catch (SqlException e) {
+        throw noLongerFits(column, e.getMessage());
+      }
+      throw noLongerFits(column, "It would be rounded or cut.");
+    }
+  }
+
   private Reshaper() {}
 
   static UnaryOperator<List<Object>> of(
       List<ResultColumn> now, List<ResultColumn> described, Environment environment) {
-    List<Evaluator> evaluators = new ArrayList<>();
-    Layout noRow = new Layout(List.of(), List.of());
-    for (int i = 0; i < described.size(); i++) {
-      ResultColumn wanted = described.get(i);
-      int source = find(now, wanted, i);
-      evaluators.add(
-          Evaluator.compile(
-              conversion(new Expr.Parameter(now.get(source).type(), source), wanted), noRow));
-    }
+    List<Conversion> conversions =
+        IntStream.range(0, described.size())
+            .mapToObj(i -> {
+              int source = find(now, described.get(i), i);
+              return conversion(
+                  new Expr.Parameter(now.get(source).type(), source), described.get(i));
+            })
+            .toList();
     return row -> {
-      Frame frame = new Frame(noRow, row, environment);
-      List<Object> reshaped = new ArrayList<>(evaluators.size());
-      for (int i = 0; i < evaluators.size(); i++) {
-        try {
-          reshaped.add(evaluators.get(i).evaluate(frame));
-        } catch (SqlException e) {
-          throw noLongerFits(described.get(i), e);
-        }
-      }
-      return reshaped;
+      Frame frame = new Frame(Formula.NO_ROW, row, environment);
+      Object[] reshaped = new Object[conversions.size()];
+      Arrays.setAll(reshaped, i -> conversions.get(i).apply(frame));
+      return Arrays.asList(reshaped);
     };
   }
 
-  /**
-   * A length or scale is no part of how a client reads a value, so it is not enforced. Nothing is
-   * rounded or cut.
-   */
-  private static Expr conversion(Expr value, ResultColumn wanted) {
+  /** A length or scale is no part of how a client reads a value, so it is not enforced. */
+  private static Conversion conversion(Expr value, ResultColumn wanted) {
     Type type = wanted.type().unlimited();
-    if (value.type().kind() == type.kind()) {
-      return value;
-    }
-    try {
-      Expr converted = Typing.cast(value, type);
-      if (type.isText()) {
-        return converted;
-      }
-      Expr changed =
-          Typing.compare(
-              Expr.Comparison.NOT_EQUAL, Typing.cast(converted, value.type().unlimited()), value);
-      Expr failure = Typing.cast(Typing.cast(value, Type.TEXT), type);
-      return Typing.caseOf(List.of(new Expr.When(changed, failure)), converted);
-    } catch (SqlException e) {
-      throw noLongerFits(wanted, e);
-    }
+    boolean sameKind = value.type().kind() == type.kind();
+    Expr converted = sameKind ? value : cast(value, type);
+    Expr exact =
+        sameKind || type.isText()
+            ? Exprs.TRUE
+            : new Expr.Not(
+                Typing.compare(
+                    Expr.Comparison.DISTINCT, cast(converted, value.type().unlimited()), value));
+    return new Conversion(
+        wanted,
+        Evaluator.compile(converted, Formula.NO_ROW),
+        Evaluator.compile(exact, Formula.NO_ROW));
+  }
+
+  private static Expr cast(Expr value, Type type) {
+    return Typing.cast(
+        Casts.allowed(value.type().kind(), type.kind(), Casts.Context.EXPLICIT)
+            ? value
+            : Typing.cast(value, Type.TEXT),
+        type);
   }
 
   private static int find(List<ResultColumn> now, ResultColumn wanted, int position) {
     if (position < now.size() && now.get(position).name().equals(wanted.name())) {
       return position;
     }
-    return IntStream.range(0, now.size())
-        .filter(i -> now.get(i).name().equals(wanted.name()))
-        .findFirst()
-        .orElseGet(() ->
+    return IntStream.concat(
+            IntStream.range(0, now.size()).filter(i -> now.get(i).name().equals(wanted.name())),
             IntStream.range(0, now.size())
-                .filter(i -> sameColumn(now.get(i).origin(), wanted.origin()))
-                .findFirst()
-                .orElseThrow(() ->
-                    new SqlException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "cached plan must not change result type",
-                        "Column \"" + wanted.name() + "\" was dropped.",
-                        "Prepare the statement again.")));
+                .filter(i -> sameColumn(now.get(i).origin(), wanted.origin())))
+        .findFirst()
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "cached plan must not change result type",
+                "Column \"" + wanted.name() + "\" was dropped.",
+                "Prepare the statement again."));
   }
 
   private static boolean sameColumn(
@@ -95,7 +103,7 @@ final class Reshaper {
     return left != null && right != null && left.column().equals(right.column());
   }
 
-  private static SqlException noLongerFits(ResultColumn column, SqlException cause) {
+  private static SqlException noLongerFits(ResultColumn column, String reason) {
     return new SqlException(
         SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
         "a value of column \""
@@ -103,7 +111,7 @@ final class Reshaper {
             + "\" no longer fits type "
             + column.type().sqlName()
             + ", as which this statement was described",
-        cause.getMessage(),
+        reason,
         "The schema has changed. Prepare the statement again.");
   }
 }

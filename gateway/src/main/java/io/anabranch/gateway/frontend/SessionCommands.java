@@ -109,6 +109,7 @@ final class SessionCommands {
       work.requireNoBlock("DISCARD ALL");
       objects.closeStatements();
       work.resetSettings();
+      session.advisoryLocks().unlockAll();
     }
     return "DISCARD " + what;
   }

@@ -60,8 +60,7 @@ final class Catalog {
     @Nullable String definition() {
       if (isSerial()) {
         return "nextval('"
-            + SqlPrinter.identifier(relation.name() + "_" + column.name() + "_seq")
-                .replace("'", "''")
+            + SqlPrinter.identifier(sequenceName(relation.table(), column)).replace("'", "''")
             + "'::regclass)";
       }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
@@ -112,6 +111,11 @@ final class Catalog {
 
   static Catalog of(Execution execution) {
     return execution.once(Catalog.class, Catalog.class, () -> new Catalog(execution.session()));
+  }
+
+  /** Returns the name that PostgreSQL would give a column's counter. */
+  static String sequenceName(Table table, Column column) {
+    return table.name() + "_" + column.name() + "_seq";
   }
 
   List<Table> tables() {

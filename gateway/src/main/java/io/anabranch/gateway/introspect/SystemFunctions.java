@@ -6,16 +6,13 @@ import static io.anabranch.model.type.Type.DOUBLE;
 import static io.anabranch.model.type.Type.INTEGER;
 import static io.anabranch.model.type.Type.TEXT;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
-import io.anabranch.protocol.client.Result;
-import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Operation;
-import io.anabranch.protocol.sql.Plan;
 import io.anabranch.sql.print.SqlPrinter;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,10 +31,10 @@ public final class SystemFunctions {
   /** The number of pg_class itself, which clients name when they look for comments. */
   private static final long PG_CLASS_OID = 1259;
 
-  private static final int ADVISORY_SHARD = 0;
-
   static {
     defineSessionFunctions();
+    defineLockFunctions();
+    defineCounterFunctions();
     defineCatalogFunctions();
     defineArrayFunctions();
   }
@@ -112,18 +109,91 @@ public final class SystemFunctions {
                           Integer.MAX_VALUE)));
           return "";
         });
+  }
+
+  private static void defineLockFunctions() {
+    List<Type> key = List.of(BIGINT, BIGINT);
     define(
         "pg_try_advisory_xact_lock",
         BOOLEAN,
-        List.of(BIGINT, BIGINT),
+        key,
         1,
-        call -> lock(call, false));
+        call -> call.session().advisoryLocks().lockForTransaction(call.arguments(), false));
     define(
         "pg_advisory_xact_lock",
         TEXT,
-        List.of(BIGINT, BIGINT),
+        key,
         1,
-        call -> lock(call, true) ? "" : null);
+        call ->
+            call.session().advisoryLocks().lockForTransaction(call.arguments(), true) ? "" : null);
+    define(
+        "pg_try_advisory_lock",
+        BOOLEAN,
+        key,
+        1,
+        call -> call.session().advisoryLocks().lockForSession(call.arguments(), false));
+    define(
+        "pg_advisory_lock",
+        TEXT,
+        key,
+        1,
+        call -> call.session().advisoryLocks().lockForSession(call.arguments(), true) ? "" : null);
+    define(
+        "pg_advisory_unlock",
+        BOOLEAN,
+        key,
+        1,
+        call -> call.session().advisoryLocks().unlock(call.arguments()));
+    define(
+        "pg_advisory_unlock_all",
+        TEXT,
+        List.of(),
+        0,
+        call -> {
+          call.session().advisoryLocks().unlockAll();
+          return "";
+        });
+  }
+
+  private static void defineCounterFunctions() {
+    define(
+        "pg_get_serial_sequence",
+        TEXT,
+        List.of(TEXT, TEXT),
+        2,
+        call -> {
+          Table table = relation(call).orElseThrow(() -> missingRelation(call)).table();
+          Column column = table.column(call.text(1));
+          return column.identity() == null
+              ? null
+              : "public." + SqlPrinter.identifier(Catalog.sequenceName(table, column));
+        });
+    define(
+        "setval",
+        BIGINT,
+        List.of(TEXT, BIGINT, BOOLEAN),
+        2,
+        call -> {
+          Session session = call.session();
+          session.work().requireWritable("setval()");
+          session.work().requireNoDdl();
+          String name = relationName(call);
+          Column column =
+              call.catalog().tables().stream()
+                  .flatMap(table ->
+                      table.columns().stream()
+                          .filter(candidate ->
+                              candidate.identity() != null
+                                  && Catalog.sequenceName(table, candidate).equals(name)))
+                  .findFirst()
+                  .orElseThrow(() -> missingRelation(call));
+          session
+              .services()
+              .counters()
+              .skipTo(
+                  session.databaseId(), column, call.number(1), !call.arguments().contains(false));
+          return call.number(1);
+        });
   }
 
   private static void defineCatalogFunctions() {
@@ -252,18 +322,6 @@ public final class SystemFunctions {
         });
   }
 
-  private static boolean lock(SystemFunction.Call call, boolean wait) {
-    Session session = call.session();
-    Plan plan =
-        new Plan(session.database().schema().version(), new Operation.Advisory(wait), List.of());
-    Arguments key =
-        plan.arguments(List.of(), call.execution().environment())
-            .withKeys(List.of(Bytes.utf8(call.arguments().toString())));
-    try (Result result = session.work().transaction().execute(plan, Map.of(ADVISORY_SHARD, key))) {
-      return result.count() == 1;
-    }
-  }
-
   private static @Nullable String indexDefinition(Catalog.Key key, long part) {
     return part == 0
         ? SqlPrinter.createIndex(key.table(), key.index())
@@ -287,21 +345,27 @@ public final class SystemFunctions {
     if (name.equals("pg_class") || name.equals("pg_catalog.pg_class")) {
       return PG_CLASS_OID;
     }
-    return relation(call)
-        .orElseThrow(() ->
-            new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"))
-        .oid();
+    return relation(call).orElseThrow(() -> missingRelation(call)).oid();
   }
 
   private static Optional<Catalog.Rel> relation(SystemFunction.Call call) {
-    String written = call.text(0).replaceFirst("(?i)^(public|\"public\")\\.", "");
-    String name =
-        written.matches("\".+\"")
-            ? written.substring(1, written.length() - 1).replace("\"\"", "\"")
-            : written.toLowerCase(Locale.ROOT);
+    String name = relationName(call);
     return call.catalog().relations().stream()
         .filter(relation -> relation.name().equals(name))
         .findFirst();
+  }
+
+  /** Reads the first argument as a name, which may be quoted and qualified. */
+  private static String relationName(SystemFunction.Call call) {
+    String written = call.text(0).replaceFirst("(?i)^(public|\"public\")\\.", "");
+    return written.matches("\".+\"")
+        ? written.substring(1, written.length() - 1).replace("\"\"", "\"")
+        : written.toLowerCase(Locale.ROOT);
+  }
+
+  private static SqlException missingRelation(SystemFunction.Call call) {
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE, "relation \"" + call.text(0) + "\" does not exist");
   }
 
   /** Defines a function under each of the names, which have spaces between. */

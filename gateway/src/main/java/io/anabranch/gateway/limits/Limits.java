@@ -11,6 +11,10 @@ public final class Limits {
   public static final int ROW_BYTES = 8 << 20;
 
   public static final int RESULT_COLUMNS = 1664;
+
+  /** The heap that is set aside for each byte of a statement, for its syntax tree and plan. */
+  public static final int HEAP_PER_STATEMENT_BYTE = 12;
+
   public static final int CONNECTIONS = 4096;
 
   /** Prepared statements, and portals, of one connection. */

@@ -25,10 +25,6 @@ public final class MemoryBudget {
 
     private Account() {}
 
-    public long used() {
-      return used;
-    }
-
     /** Counts the bytes, unless the gateway or this account has no room for them. */
     public boolean tryReserve(long bytes) {
       if (used + bytes > Limits.STATEMENT_MEMORY_BYTES) {
@@ -62,12 +58,16 @@ public final class MemoryBudget {
       }
     }
 
-    public void releaseAll() {
-      if (drawn > 0) {
-        free.addAndGet(drawn);
+    public void release(long bytes) {
+      used -= bytes;
+      if (drawn > used) {
+        free.addAndGet(drawn - used);
+        drawn = used;
       }
-      drawn = 0;
-      used = 0;
+    }
+
+    public void releaseAll() {
+      release(used);
     }
 
     @Override

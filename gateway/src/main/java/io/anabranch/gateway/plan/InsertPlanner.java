@@ -88,20 +88,16 @@ final class InsertPlanner {
         false,
         conflicts.assignments().isEmpty()
             ? execution -> insertion.inBatches(execution, rows.open(execution), returning.types())
-            : execution ->
-                insertion.atOnce(
-                    execution,
-                    rows.open(execution)
-                        .map(row -> {
-                          execution.hold(row, "INSERT with ON CONFLICT DO UPDATE");
-                          return row;
-                        })));
+            : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
   private record Insertion(RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
     Outcome atOnce(Execution execution, RowSource rows) {
       RowBatch batch = new RowBatch(target, execution.shardCount());
-      rows.drain(row -> batch.add(row, 0));
+      rows.drain(row -> {
+        execution.hold(row, "the rows of an INSERT");
+        batch.add(row, 0);
+      });
       return send(execution, batch);
     }
 

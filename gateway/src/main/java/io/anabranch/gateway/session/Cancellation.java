@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Stops a session's running statement, from any thread. A request between statements is ignored.
  */
 public final class Cancellation {
+  private static final int CHECKS_PER_TURN = 128;
+
+  private int checks;
   private final io.anabranch.protocol.client.Session shards;
   private final Scheduler scheduler;
   private boolean running;
@@ -29,6 +32,7 @@ public final class Cancellation {
    */
   public synchronized void start(Duration limit) {
     running = true;
+    checks = 0;
     if (!limit.isZero()) {
       CompletableFuture<Void> timer = scheduler.after(limit);
       timeout = timer;
@@ -57,7 +61,15 @@ public final class Cancellation {
     return reason != null;
   }
 
+  /**
+   * Fails if the statement is cancelled. Loops call it for each row, so it also lets other sessions
+   * run: nothing else takes the processor from a virtual thread.
+   */
+  @SuppressWarnings("ThreadPriorityCheck")
   public void check() {
+    if (++checks % CHECKS_PER_TURN == 0) {
+      Thread.yield();
+    }
     if (requested()) {
       throw error();
     }

@@ -66,6 +66,27 @@ public final class Counters {
     }
   }
 
+  /**
+   * Moves a counter on to a value, or just past it if it is taken. A counter never goes back, and
+   * other gateways finish the blocks that they hold.
+   */
+  public void skipTo(DatabaseId database, Column column, long value, boolean taken) {
+    Column.Identity identity = Objects.requireNonNull(column.identity());
+    long distance =
+        com.google.common.math.LongMath.saturatedSubtract(
+            Values.fitInteger(column.type(), value), identity.start());
+    long ordinal =
+        taken
+            ? Math.floorDiv(distance, identity.increment())
+            : Math.ceilDiv(distance, identity.increment()) - 1;
+    if (ordinal >= 0) {
+      cluster
+          .database(database)
+          .lease(column.id().value(), Math.min(ordinal, Long.MAX_VALUE / 2), 1);
+    }
+    blocks.remove(new Key(database, column.id(), column.type()));
+  }
+
   private long nextOrdinal(Key key, Column.Identity identity) {
     Block block = blocks.computeIfAbsent(key, _ -> new Block());
     block.lock.lock();

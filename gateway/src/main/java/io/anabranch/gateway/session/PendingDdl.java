@@ -28,7 +28,10 @@ final class PendingDdl {
   /** Ids for a schema that is only looked at, far above any that the catalog issues. */
   private static final long UNISSUED_IDS = 1 << 30;
 
+  private static final int MOST_BYTES = 1 << 20;
+
   private final Session session;
+  private long bytes;
   private final List<Parsed> statements = new ArrayList<>();
   private final List<Seed> seeds = new ArrayList<>();
 
@@ -52,6 +55,7 @@ final class PendingDdl {
   void clear() {
     statements.clear();
     seeds.clear();
+    bytes = 0;
   }
 
   /** Adds a statement, and fails at once if it does not fit the schema. */
@@ -66,11 +70,13 @@ final class PendingDdl {
     if (!seeds.isEmpty() && !keepsRows) {
       throw mixed("DDL after writing rows in the same transaction");
     }
+    count(statement.text().length());
     statements.add(statement);
     SchemaEditor.checkSoFar(session.database().refreshSchema(), parsed()).forEach(session::notice);
   }
 
   void add(Seed seed) {
+    count(seed.bytes());
     seeds.add(seed);
   }
 
@@ -125,6 +131,15 @@ final class PendingDdl {
         construct + " is not supported",
         null,
         "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
+  }
+
+  private void count(long added) {
+    bytes += added;
+    if (bytes > MOST_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction with DDL may hold at most " + MOST_BYTES + " bytes of statements");
+    }
   }
 
   private List<Ddl> parsed() {

@@ -12,6 +12,9 @@ import java.util.function.ToLongFunction;
 public interface Seed {
   String table();
 
+  /** Returns the size of the statement and its parameters. */
+  long bytes();
+
   /** Computes the rows as they would be in this schema, without asking a shard. */
   List<List<Object>> rows(Schema schema, ToLongFunction<Column> identities);
 

@@ -19,6 +19,7 @@ public final class Session {
   private final MessageWriter client;
   private final Cancellation cancellation;
   private final Work work;
+  private final AdvisoryLocks advisoryLocks;
 
   public Session(
       Services services,
@@ -36,6 +37,7 @@ public final class Session {
     this.client = client;
     var shards = database.session();
     this.cancellation = new Cancellation(shards, services.scheduler());
+    this.advisoryLocks = new AdvisoryLocks(this, shards);
     this.work = new Work(this, shards, settings);
   }
 
@@ -65,6 +67,10 @@ public final class Session {
 
   public Cancellation cancellation() {
     return cancellation;
+  }
+
+  public AdvisoryLocks advisoryLocks() {
+    return advisoryLocks;
   }
 
   public Work work() {

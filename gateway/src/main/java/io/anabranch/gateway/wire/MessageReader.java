@@ -50,6 +50,11 @@ public final class MessageReader implements AutoCloseable {
     return hasBuffered() && buffer[position] == type;
   }
 
+  /** Waits until the next message has begun to arrive. The last one is no longer valid. */
+  public void awaitMore() {
+    fill(1);
+  }
+
   @Override
   public void close() {
     memory.close();

@@ -3,6 +3,7 @@ package io.anabranch.gateway.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.charset.StandardCharsets;
@@ -62,6 +63,7 @@ class LineReaderTest {
                 chunks.hasNext()
                     ? Optional.of(StandardCharsets.UTF_8.encode(chunks.next()))
                     : Optional.empty(),
+            new MemoryBudget(1 << 30).open(),
             copy.options(),
             List.of());
     List<String> records = new ArrayList<>();

@@ -15,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -283,6 +284,39 @@ class ClientToolsTest {
       assertThat(Sql.query(second, take)).containsExactly("2");
       assertThat(Sql.query(first, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("t");
       assertThat(Sql.query(second, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("f");
+    }
+  }
+
+  @Test
+  void oversizedWorkIsRefusedAndTheSessionLivesOn() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(connection, "CREATE TABLE wide (k int PRIMARY KEY, v text)");
+      Sql.assertFails(
+          "54000",
+          "row is too big",
+          () -> Sql.execute(connection, "INSERT INTO wide VALUES (1, repeat('x', 9000000))"));
+      Sql.assertFails(
+          "54000",
+          "computed row",
+          () ->
+              Sql.execute(
+                  connection,
+                  "SELECT "
+                      + String.join(", ", Collections.nCopies(1000, "repeat('x', 9000000)"))));
+      Sql.assertFails(
+          "53200",
+          "GROUP BY",
+          () ->
+              Sql.execute(
+                  connection,
+                  "SELECT count(*) FROM generate_series(1, 100000000) g GROUP BY repeat('x', 10000) || g"));
+      Sql.execute(connection, "SET statement_timeout = 100");
+      Sql.assertFails(
+          "57014",
+          "statement timeout",
+          () -> Sql.execute(connection, "SELECT count(*) FROM generate_series(1, 1000000000000)"));
+      Sql.execute(connection, "RESET ALL", "INSERT INTO wide VALUES (1, repeat('x', 8000000))");
+      assertThat(Sql.query(connection, "SELECT v FROM wide").getFirst()).hasSize(8_000_000);
     }
   }
 

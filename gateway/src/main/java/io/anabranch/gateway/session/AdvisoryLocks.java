@@ -1,0 +1,91 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * PostgreSQL's advisory locks, with which migration tools keep out of each other's way. Each is a
+ * row lock on one shard, so it holds across gateways. A lock of the session has a transaction to
+ * itself.
+ */
+public final class AdvisoryLocks {
+  private static final int SHARD = 0;
+  private static final int MOST_HELD = 64;
+
+  private record Held(Transaction transaction, int times) {}
+
+  private final Session session;
+  private final io.anabranch.protocol.client.Session shards;
+  private final Map<List<Object>, Held> held = new HashMap<>();
+
+  AdvisoryLocks(Session session, io.anabranch.protocol.client.Session shards) {
+    this.session = session;
+    this.shards = shards;
+  }
+
+  public boolean lockForTransaction(List<Object> key, boolean wait) {
+    return held.containsKey(key) || lock(session.work().transaction(), key, wait);
+  }
+
+  public boolean lockForSession(List<Object> key, boolean wait) {
+    if (held.computeIfPresent(key, (_, lock) -> new Held(lock.transaction(), lock.times() + 1))
+        != null) {
+      return true;
+    }
+    if (held.size() == MOST_HELD) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session may hold at most " + MOST_HELD + " advisory locks");
+    }
+    Transaction transaction = shards.begin();
+    try {
+      if (lock(transaction, key, wait)) {
+        held.put(key, new Held(transaction, 1));
+      }
+      return held.containsKey(key);
+    } finally {
+      if (!held.containsKey(key)) {
+        transaction.rollback();
+      }
+    }
+  }
+
+  /** Returns whether the session held the lock. */
+  public boolean unlock(List<Object> key) {
+    Held lock = held.remove(key);
+    if (lock == null) {
+      return false;
+    }
+    if (lock.times() > 1) {
+      held.put(key, new Held(lock.transaction(), lock.times() - 1));
+    } else {
+      lock.transaction().rollback();
+    }
+    return true;
+  }
+
+  public void unlockAll() {
+    held.values().forEach(lock -> lock.transaction().rollback());
+    held.clear();
+  }
+
+  private boolean lock(Transaction transaction, List<Object> key, boolean wait) {
+    Plan plan =
+        new Plan(session.database().schema().version(), new Operation.Advisory(wait), List.of());
+    Arguments arguments =
+        plan.arguments(List.of(), session.work().environment())
+            .withKeys(List.of(Bytes.utf8(key.toString())));
+    try (Result result = transaction.execute(plan, Map.of(SHARD, arguments))) {
+      return result.count() == 1;
+    }
+  }
+}
