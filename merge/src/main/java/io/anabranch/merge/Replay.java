@@ -28,9 +28,14 @@ final class Replay {
   }
 
   private Expr restate(Expr node) {
-    if (!(node instanceof Expr.ColumnRef reference)) {
-      return computedAlready(node).orElseGet(() -> Exprs.mapChildren(node, this::restate));
-    }
+    return computedAlready(node)
+        .orElseGet(() ->
+            node instanceof Expr.ColumnRef reference
+                ? read(reference)
+                : Exprs.mapChildren(node, this::restate));
+  }
+
+  private Expr read(Expr.ColumnRef reference) {
     ColumnId id = reference.column();
     if (!target.has(id)) {
       throw target.dropped(id);
@@ -41,15 +46,16 @@ final class Replay {
     if (target.converts(id)) {
       widened.put(id, target.table().column(id).reference());
     }
-    return node;
+    return reference;
   }
 
   /**
    * Where both sides made the same edit and the author built on it, the target holds that part in a
-   * column.
+   * column. The column may have been written since, so it is used only when the part's own inputs
+   * are gone.
    */
   private Optional<Expr> computedAlready(Expr node) {
-    if (Exprs.columns(Expressions.asWritten(node)).isEmpty()) {
+    if (Exprs.columns(node).stream().allMatch(id -> target.has(id) && !target.rewrites(id))) {
       return Optional.empty();
     }
     return target.table().columns().stream()

@@ -57,6 +57,8 @@ class MergeCasesTest {
           a widening under a generated column | items: ADD tax bigint GENERATED ALWAYS AS (cents / 5) STORED | items: ALTER cents TYPE bigint | items: ALTER COLUMN cents TYPE bigint
           a plain index on a converted column | items: ALTER cents TYPE text | CREATE INDEX n ON items (cents) | CREATE INDEX n ON items (cents)
           a backfill on top of a shared conversion | items: ALTER cents TYPE bigint USING cents * 100 | items: ALTER cents TYPE bigint USING cents * 100; items: ADD x bigint USING cents + 1 | items: ADD COLUMN x bigint USING cents + 1
+          a backfill from inputs, not from a shared copy | items: ADD x text USING lower(tag) | items: ADD x text USING lower(tag); items: ADD y text USING lower(tag) | items: ADD COLUMN y text USING lower(tag)
+          a backfill from a shared copy whose input is gone | items: ADD x text USING tag, DROP tag | items: ADD x text USING tag, DROP tag; items: ADD y text USING x | items: ADD COLUMN y text USING x
           an index on a table that both created | CREATE TABLE fresh (k int PRIMARY KEY, v text) | CREATE TABLE fresh (k int PRIMARY KEY, v text); CREATE INDEX n ON fresh (v) | CREATE INDEX n ON fresh (v)
           a backfill from a column that goes | `` | items: ADD x text USING upper(tag); items: DROP tag | items: DROP COLUMN tag, ADD COLUMN x text USING upper(tag)
           """)

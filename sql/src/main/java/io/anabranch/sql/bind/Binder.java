@@ -8,14 +8,17 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.type.Type;
+import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
 public final class Binder {
+  private static final int MAX_TERMS = 2 * Parser.MAX_TOKENS;
   private static final Set<String> SEQUENCE_FUNCTIONS =
       Set.of("nextval", "currval", "setval", "lastval");
   private static final Set<String> CASTS_AS_FUNCTIONS =
@@ -24,14 +27,21 @@ public final class Binder {
   private final Scope scope;
   private final Parameters parameters;
 
+  private final AtomicInteger termsBound;
+
   public Binder(Scope scope, Parameters parameters) {
+    this(scope, parameters, new AtomicInteger());
+  }
+
+  private Binder(Scope scope, Parameters parameters, AtomicInteger termsBound) {
     this.scope = scope;
     this.parameters = parameters;
+    this.termsBound = termsBound;
   }
 
   /** Returns a binder for another scope of the same statement. */
   public Binder in(Scope other) {
-    return new Binder(other, parameters);
+    return new Binder(other, parameters, termsBound);
   }
 
   /** Binds a term whose place gives it no type. A bare string or parameter becomes text. */
@@ -75,6 +85,11 @@ public final class Binder {
 
   /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
   public Expr bindOpen(Term term) {
+    // Writing out a comparison with a list repeats its value, so the text's size is no bound.
+    if (termsBound.incrementAndGet() > MAX_TERMS) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
+    }
     Expr intercepted = scope.intercept(term, this);
     if (intercepted != null) {
       return intercepted;

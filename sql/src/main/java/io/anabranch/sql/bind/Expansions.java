@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Writes comparisons of rows, and with arrays, out as comparisons of single values. */
 final class Expansions {
   private static final int MAX_ROW_FIELDS = 32;
-  private static final int MAX_REPEATED_NODES = 200_000;
+  private static final int MAX_ELEMENTS = 500_000;
   private static final Pattern ELEMENT =
       Pattern.compile(
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<bare>[^\",{}\\\\]++))(?<end>,|\\z)",
@@ -84,21 +84,9 @@ final class Expansions {
   }
 
   private static Term each(String symbol, Term value, List<Term> others, Kind joined) {
-    // Repeating a value that itself repeats one would grow without bound.
-    if (value.contains(
-            term ->
-                term instanceof Term.Quantified
-                    || term.children().stream().anyMatch(Expansions::isRow))
-        || size(value) * others.size() > MAX_REPEATED_NODES) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX, "the comparison with a list is too large");
-    }
+
     return new Term.Form(
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());
-  }
-
-  private static long size(Term term) {
-    return 1 + term.children().stream().mapToLong(Expansions::size).sum();
   }
 
   private static List<Term> elements(Term array) {
@@ -130,8 +118,13 @@ final class Expansions {
     List<Term> elements = new ArrayList<>();
     Matcher element = ELEMENT.matcher(inside);
     for (boolean more = !inside.isEmpty(); more; more = element.group("end").equals(",")) {
-      if (!element.find() || elements.size() >= MAX_REPEATED_NODES) {
+      if (!element.find()) {
         throw malformed;
+      }
+      if (elements.size() >= MAX_ELEMENTS) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "an array has more than " + MAX_ELEMENTS + " elements");
       }
       String bare = element.group("bare");
       elements.add(

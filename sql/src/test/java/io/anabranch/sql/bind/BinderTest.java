@@ -12,6 +12,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.syntax.Term;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,5 +83,12 @@ class BinderTest {
 
   private static Column column(long id, String name, Type type) {
     return new Column(new ColumnId(id), name, type, false, null, null, null);
+  }
+
+  @Test
+  void refusesAnExpressionThatDoublesWhenWrittenOut() {
+    Term term = Parser.parseTerm("(".repeat(40) + "true" + " > ALL ('{t,f}'))".repeat(40));
+    assertThatThrownBy(() -> new Binder(SCOPE, Parameters.none()).bind(term))
+        .hasMessageContaining("too large");
   }
 }
