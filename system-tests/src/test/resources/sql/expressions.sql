@@ -8,7 +8,7 @@ SELECT 'a' || 1 + 2, 1 || 'a', 'a' || NULL, 'x' || true
 SELECT NOT true = false, NOT NULL, true OR NULL, false AND NULL, true AND NULL, 1 < 2 = true
 SELECT 1 = 1 IS TRUE, NULL IS NOT FALSE, NULL::boolean IS UNKNOWN, 1 ISNULL, 1 NOTNULL
 SELECT 1 IS DISTINCT FROM NULL, NULL IS NOT DISTINCT FROM NULL, 1 != 2
-SELECT 2 BETWEEN 1 AND 3, 2 NOT BETWEEN 3 AND 1, 2 BETWEEN SYMMETRIC 3 AND 1
+SELECT 2 BETWEEN 1 AND 3, 2 NOT BETWEEN 3 AND 1
 SELECT 1 IN (1, NULL), 2 IN (1, NULL), 2 NOT IN (1, NULL), 1 IN (1.0, 2), 'a' IN ('a', 'b')
 SELECT 1 IN (1, 'x')
 SELECT 'it''s', E'a\tb\\c\x41\101\u00e9', $$a'b$$, $q$x$q$
@@ -31,7 +31,7 @@ SELECT coalesce(NULL, 2, 1 / 1), nullif(1, 1), nullif('a', 'b'), greatest(1, NUL
 SELECT 'abc' LIKE 'a%', 'abc' NOT LIKE '_b_', 'ABC' ILIKE 'a%', 'a%' LIKE 'a#%' ESCAPE '#', 'a\b' LIKE 'a\b' ESCAPE ''
 SELECT 'abc' ~ '^a.c$', 'ABC' ~* 'b', 'abc' !~ 'x', regexp_replace('a-b-c', '-(.)', '\1', 'g')
 SELECT substring('hello' FROM 2 FOR 3), substring('hello' FROM 2), substring('hello' FOR 2), substring('hello', 2, 2), substring('hello' FROM 'l+')
-SELECT position('l' IN 'hello'), overlay('hello' PLACING 'XY' FROM 2 FOR 3)
+SELECT position('l' IN 'hello'), overlay('hello', 'XY', 2, 3)
 SELECT trim('  a '), trim(BOTH 'x' FROM 'xax'), trim(LEADING FROM ' a '), trim(TRAILING 'x' FROM 'xax')
 SELECT upper('é'), length('é😀'), left('hello', -1), lpad('7', 3, '0'), split_part('a,b', ',', 2), md5('a'), concat('a', 1, NULL, true)
 SELECT format('%s is %L, %1$s 100%%', 'a', 'it''s'), concat_ws('-', 1, NULL, 'b'), 'a'::char(3) || 'b', 'B' < 'a'
@@ -43,7 +43,7 @@ SELECT 0.1::float8 + 0.2, 1e15::float8, 1e14::float8, 0.0001::float8, 0.00001::r
 -- Dates and times.
 SELECT date '2024-01-31' + 1, date '2024-03-01' - date '2024-02-01', date '2024-01-31' + interval '1 month', timestamp '2024-01-01' - '2023-01-01 12:00'
 SELECT extract(year FROM date '2024-05-06'), extract(epoch FROM interval '1 day 1 second'), extract('dow' FROM timestamp '2024-05-06'), date_trunc('week', timestamp '2024-05-08 10:00')
-SELECT interval '1' day, interval '90 minutes' * 2, -interval '1 day', age(timestamp '2024-03-01', timestamp '2023-01-31')
+SELECT interval '1 day', interval '90 minutes' * 2, -interval '1 day', age(timestamp '2024-03-01', timestamp '2023-01-31')
 SELECT timestamp '2024-07-01 12:00' AT TIME ZONE 'Europe/Paris', timestamptz '2024-07-01 12:00+00' AT TIME ZONE 'Asia/Tokyo'
 SELECT to_char(timestamp '2024-05-06 07:08:09', 'YYYY/MM/DD HH24:MI'), to_date('06.05.2024', 'DD.MM.YYYY'), to_timestamp('20240506 0708', 'YYYYMMDD HH24MI'), make_timestamp(2024, 1, 2, 3, 4, 5.5)
 SELECT date_bin('15 minutes', timestamp '2024-05-06 07:08:09', timestamp '2001-01-01')

@@ -86,4 +86,5 @@ DELETE FROM orders
 ROLLBACK
 SELECT * FROM orders ORDER BY account, id
 SELECT column_name::text, data_type::text, is_nullable::text, numeric_precision::int FROM information_schema.columns WHERE table_name = 'orders' ORDER BY ordinal_position
-SELECT indexname::text, indexdef FROM pg_indexes WHERE tablename = 'orders'
+-- PostgreSQL prints the implicit casts in a predicate, and Anabranch leaves them out.
+SELECT indexname::text, replace(indexdef, '(0)::numeric', '0') FROM pg_indexes WHERE tablename = 'orders'

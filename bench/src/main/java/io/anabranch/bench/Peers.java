@@ -48,6 +48,12 @@ final class Peers {
   /** The pause between two jobs, so that the first's backlog is not charged to the second. */
   private static final Duration SETTLE = Duration.ofSeconds(5);
 
+  /** Between two long transactions. With none, the tools can wait minutes for their locks. */
+  private static final Duration GAP = Duration.ofSeconds(2);
+
+  /** How many phases a peer's plot shows: idle, its schema change, and the time after. */
+  private static final int FIRST_JOB = 3;
+
   /** The systems that can be compared. */
   enum Contender {
     ANABRANCH,
@@ -199,7 +205,12 @@ final class Peers {
                             "--no-manifest"));
                 job(timeline, "logical sync", () -> subscribe(replica, server.url()));
               });
-      add("PostgreSQL", timeline.phases(), 2, backlog.changes() / catchUp(source, replica), load);
+      add(
+          "PostgreSQL",
+          timeline.phases(),
+          FIRST_JOB,
+          backlog.changes() / catchUp(source, replica),
+          load);
     }
   }
 
@@ -274,18 +285,16 @@ final class Peers {
                     database,
                     () -> server.alterOnline(Dataset.MAIN_TABLE, "ENGINE=InnoDB"));
               });
-      add("MySQL", timeline.phases(), 2, 0, load);
+      add("MySQL", timeline.phases(), FIRST_JOB, 0, load);
     }
   }
 
   private void job(Timeline timeline, String name, Runnable work) {
     timeline.run(name, Role.OTHER, dataset.rows(), work);
-    sleepUninterruptibly(SETTLE);
+    settle(timeline);
   }
 
-  /**
-   * A peer's swap cannot be postponed, so one long transaction follows another until it is done.
-   */
+  /** A peer's swap cannot be postponed, so long transactions recur until it is done. */
   private static void jobWithOpenTransactions(
       Timeline timeline, String name, Database database, Runnable work) {
     timeline.run(
@@ -296,12 +305,16 @@ final class Peers {
           OpenTransaction first = new OpenTransaction(database);
           CompletableFuture<Void> job = CompletableFuture.runAsync(work);
           first.finish();
-          while (!job.isDone()) {
+          for (sleepUninterruptibly(GAP); !job.isDone(); sleepUninterruptibly(GAP)) {
             new OpenTransaction(database).finish();
           }
           job.join();
         });
-    sleepUninterruptibly(SETTLE);
+    settle(timeline);
+  }
+
+  private static void settle(Timeline timeline) {
+    timeline.run("  after", Role.OTHER, 0, () -> sleepUninterruptibly(SETTLE));
   }
 
   private void add(

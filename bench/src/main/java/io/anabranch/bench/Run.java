@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 
 /**
  * The steps of a benchmark run. One process can do them all, or many machines can each load, write
@@ -75,7 +76,9 @@ final class Run {
   void prepare() {
     Database production = cluster.production();
     if (settings.reuse) {
-      new Cycle(cluster, dataset).undoEarlier();
+      try (Cycle cycle = new Cycle(cluster, dataset)) {
+        cycle.undoEarlier();
+      }
     } else if (production.number(
             "SELECT count(*) FROM information_schema.tables WHERE table_name = '"
                 + Dataset.MAIN_TABLE
@@ -130,6 +133,8 @@ final class Run {
           Problem.Kind.REFUSED,
           "the tables do not hold the benchmark's rows; give --rows and --side-tables as when they were loaded");
     }
+    Path resultFile = settings.out.resolve(SLICE + settings.slice + ".json");
+    Files.deleteIfExists(resultFile);
     LatencyLog log = new LatencyLog(sliceLog(settings, settings.slice));
     Traffic traffic = new Traffic(production, ledgers, settings.mix(shards), log);
     try (log;
@@ -138,16 +143,16 @@ final class Run {
     }
     Report.Slice result =
         new Report.Slice(checker.check(ledgers).plus(traffic.surprises()), log.errors());
-    Files.writeString(settings.out.resolve(SLICE + settings.slice + ".json"), Json.write(result));
+    Files.writeString(resultFile, Json.write(result));
     return result;
   }
 
   Cycle.Result cycle() throws IOException {
-    try (LatencyLog log = new LatencyLog(settings.out.resolve(CYCLE + ".hlog"))) {
-      Cycle cycle = new Cycle(cluster, dataset);
+    try (LatencyLog log = new LatencyLog(settings.out.resolve(CYCLE + ".hlog"));
+        Cycle cycle = new Cycle(cluster, dataset)) {
       Cycle.Result result = cycle.run(settings.warmUp(), settings.idle(), settings.branches, log);
       Files.writeString(settings.out.resolve(CYCLE + ".json"), Json.write(result));
-      cycle.cleanUp();
+
       return result;
     }
   }
@@ -162,6 +167,7 @@ final class Run {
     for (int slice = 0; slice < settings.slices; slice++) {
       slices.add(read(Report.Slice.class, settings.out.resolve(SLICE + slice + ".json")));
       logs.add(sliceLog(settings, slice));
+      requireCovers(logs.getLast(), cycle.phases());
     }
     LatencySeries series = LatencySeries.of("Anabranch", cycle.phases(), logs);
     Files.writeString(settings.out.resolve("latency.csv"), series.csv());
@@ -169,6 +175,16 @@ final class Run {
     Report report = Report.of(cycle, slices, logs);
     Files.writeString(settings.out.resolve("report.json"), Json.write(report));
     return report;
+  }
+
+  /** A slice that ran at another time would leave the cycle looking calmer than it was. */
+  private static void requireCovers(Path log, List<Timeline.Phase> phases) throws IOException {
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    LatencyLog.read(List.of(log), interval -> times.accept(interval.endMillis()));
+    Settings.require(
+        times.getMin() < phases.getFirst().endMillis()
+            && times.getMax() > phases.getLast().startMillis(),
+        log + " does not cover the cycle: its traffic must run from the idle phase to the last");
   }
 
   private static <T> T read(Class<T> type, Path file) throws IOException {

@@ -90,14 +90,12 @@ final class Wide {
     longRows();
     manyIndexes();
     manyTables();
-    time(
-        "start the command line",
-        STARTS,
-        () ->
-            IntStream.range(0, STARTS)
-                .forEach(_ ->
-                    Programs.run(
-                        new ProcessBuilder(launcher.toAbsolutePath().toString(), "--version"))));
+    long start = System.nanoTime();
+    for (int i = 0; i < STARTS; i++) {
+      Programs.run(new ProcessBuilder(launcher.toAbsolutePath().toString(), "--version"));
+    }
+    timings.add(
+        new Timing("start the command line", (System.nanoTime() - start) / 1e9 / STARTS, 0));
     return new Timings(timings);
   }
 

@@ -56,6 +56,24 @@ class SqlMatchesPostgresTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2 BETWEEN SYMMETRIC 3 AND 1",
+        "overlay('hello' PLACING 'XY' FROM 2)",
+        "interval '1' day",
+        "'NaN'::numeric",
+        "'now'::timestamp",
+        "'aa' ~ '(a)\\1'",
+        "'1'::money",
+        "to_char(now(), 'J')"
+      })
+  void whatIsNotSupportedIsRefusedAsSuch(String expression) throws SQLException {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
+      assertThat(answer(ours, "SELECT " + expression)).isEqualTo("error 0A000");
+    }
+  }
+
   /** Random conditions on keys and indexes, where a wrong range would lose rows unnoticed. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

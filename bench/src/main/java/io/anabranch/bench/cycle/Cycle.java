@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The standard cycle: create a branch, alter the large table on it, and merge. */
-public final class Cycle {
+public final class Cycle implements AutoCloseable {
   public static final List<String> CHANGE =
       List.of(
           "DROP INDEX charges_by_invoice",
@@ -67,7 +67,6 @@ public final class Cycle {
       cluster.database(branch).execute(UNDO);
       cluster.buildMerge(branch);
       cluster.swap(branch);
-      cluster.dropBranch(branch);
     }
   }
 
@@ -104,8 +103,12 @@ public final class Cycle {
     }
   }
 
-  /** Drops the branch of a cycle that has run. */
-  public void cleanUp() {
-    cluster.dropBranch(branch);
+  /** Drops the branch, also after a failure, so that no merge is left waiting. */
+  @Override
+  public void close() {
+    if (cluster.api().branches().branches().stream()
+        .anyMatch(entry -> entry.name().equals(branch))) {
+      cluster.dropBranch(branch);
+    }
   }
 }

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Runs the phases of a benchmark one after another, and notes when each began and ended. */
+/**
+ * Runs the phases of a benchmark. Each starts when the last ended, so that no write goes uncounted.
+ */
 public final class Timeline {
   /** What a phase is for. */
   public enum Role {
@@ -38,7 +40,7 @@ public final class Timeline {
 
   public Phase run(String name, Role role, long rows, Runnable work) {
     announce.accept(name);
-    long start = System.currentTimeMillis();
+    long start = phases.isEmpty() ? System.currentTimeMillis() : phases.getLast().endMillis();
     work.run();
     phases.add(new Phase(name, role, start, System.currentTimeMillis(), rows));
     return phases.getLast();

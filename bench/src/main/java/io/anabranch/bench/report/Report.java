@@ -66,7 +66,9 @@ public record Report(
   public int exitCode() {
     return check.wrong() > 0
         ? EXIT_DIFFERENCE
-        : (longestBlockMs > BLOCK_LIMIT_MS || phases.stream().anyMatch(phase -> phase.errors() > 0))
+        : (longestBlockMs > BLOCK_LIMIT_MS
+                || !errors.isEmpty()
+                || phases.stream().anyMatch(phase -> phase.errors() > 0))
             ? EXIT_FAILED
             : 0;
   }

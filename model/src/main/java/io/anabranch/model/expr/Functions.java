@@ -5,6 +5,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Casts.Category;
 import io.anabranch.model.type.Type.Kind;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -28,6 +29,10 @@ final class Functions {
     TimeFunctions.defineIn(library);
     JsonFunctions.defineIn(library);
     return library.build();
+  }
+
+  static Collection<Signature> all() {
+    return BY_NAME.values();
   }
 
   static boolean exists(String name) {

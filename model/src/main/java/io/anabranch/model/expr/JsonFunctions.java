@@ -8,6 +8,7 @@ import static io.anabranch.model.type.Type.Kind.TEXT;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Casts;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -177,12 +180,18 @@ final class JsonFunctions {
                   .allMatch(
                       member -> contains(object.members().get(member.getKey()), member.getValue()));
       case Array wanted ->
-          whole instanceof Array array
-              && wanted.elements().stream()
-                  .allMatch(element ->
-                      array.elements().stream().anyMatch(held -> contains(held, element)));
+          whole instanceof Array array && containsAll(array.elements(), wanted.elements());
       default -> whole != null && whole.sortKey().equals(part.sortKey());
     };
+  }
+
+  private static boolean containsAll(List<Json> held, List<Json> wanted) {
+    Set<Bytes> exact = held.stream().map(Json::sortKey).collect(Collectors.toSet());
+    return wanted.stream()
+        .allMatch(part ->
+            exact.contains(part.sortKey())
+                || ((part instanceof Array || part instanceof Members)
+                    && held.stream().anyMatch(element -> contains(element, part))));
   }
 
   private static Json concatenate(Json left, Json right) {

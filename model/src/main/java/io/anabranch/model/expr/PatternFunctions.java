@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PatternFunctions {
   private static final int CACHED_PATTERNS = 256;
+  private static final int MAX_LIKE_STEPS = 100_000_000;
   private static final int MAX_PATTERN_LENGTH = 4096;
   private static final int MAX_REPEAT_PRODUCT = 100_000;
   private static final java.util.regex.Pattern UNSUPPORTED =
@@ -91,7 +92,11 @@ final class PatternFunctions {
     int next = 0;
     int afterPercent = -1;
     int retryAt = 0;
-    while (at < text.length()) {
+    for (int steps = 0; at < text.length(); steps++) {
+      if (steps > MAX_LIKE_STEPS) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "the LIKE pattern takes too many steps on this text");
+      }
       int symbol = next < pattern.length() ? pattern.codePointAt(next) : -1;
       boolean escaped = symbol == '\\';
       if (escaped && next + 1 == pattern.length()) {

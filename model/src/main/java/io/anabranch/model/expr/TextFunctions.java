@@ -13,7 +13,9 @@ import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Texts;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -248,12 +250,16 @@ final class TextFunctions {
   }
 
   private static String translate(String text, String from, String to) {
-    List<Integer> sources = from.codePoints().boxed().toList();
+    int[] sources = from.codePoints().toArray();
     int[] targets = to.codePoints().toArray();
+    Map<Integer, Integer> replacements = new HashMap<>();
+    for (int i = 0; i < sources.length; i++) {
+      replacements.putIfAbsent(sources[i], i < targets.length ? targets[i] : -1);
+    }
     return text(
         text.codePoints()
-            .filter(point -> sources.indexOf(point) < targets.length)
-            .map(point -> sources.contains(point) ? targets[sources.indexOf(point)] : point));
+            .map(point -> replacements.getOrDefault(point, point))
+            .filter(point -> point >= 0));
   }
 
   private static String join(Arguments a, int first, String separator) {
