@@ -7,6 +7,7 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.config.CommandContext;
 import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.cycle.Cycle;
+import io.anabranch.bench.cycle.Timeline;
 import io.anabranch.bench.report.LatencyPlot;
 import io.anabranch.bench.report.LatencySeries;
 import io.anabranch.bench.report.Printable;
