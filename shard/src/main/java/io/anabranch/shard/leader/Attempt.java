@@ -35,6 +35,11 @@ final class Attempt {
   /** A branch's shards search for misfits as they arm, so they arm further apart. */
   private static final Duration BRANCH_ARMED_LIMIT = Duration.ofSeconds(10);
 
+  /**
+   * Checking more rows in one task would hold up other writes, so the attempt gives way instead.
+   */
+  private static final int MAX_CHECKED_ROWS = 10_000;
+
   private enum Stage {
     CHECKING,
     ARMED,
@@ -92,11 +97,7 @@ final class Attempt {
     Failpoints.reach("switch.arming");
     return term.settled()
         .thenCompose(_ -> {
-          if (stage == Stage.CHECKING
-              && !(shadowsComplete()
-                  && prepared().stream()
-                      .allMatch(
-                          transaction -> check.fits(transaction, transaction.writes.changes())))) {
+          if (stage == Stage.CHECKING && !(shadowsComplete() && preparedFit())) {
             end();
           }
           return term.settled();
@@ -128,7 +129,9 @@ final class Attempt {
     if (stage == Stage.SWAPPING) {
       return blockUntil(over);
     }
-    if (!check.touches(changes) || (shadowsComplete() && check.fits(transaction, changes))) {
+    long rows = check.touching(changes);
+    if (rows == 0
+        || (rows <= MAX_CHECKED_ROWS && shadowsComplete() && check.fits(transaction, changes))) {
       return null;
     }
     if (stage == Stage.CHECKING) {
@@ -233,6 +236,15 @@ final class Attempt {
   private CompletableFuture<Void> blockUntil(CompletableFuture<Void> released) {
     long since = term.nanos();
     return released.whenComplete((_, _) -> gates.blocked(database, term.nanos() - since));
+  }
+
+  private boolean preparedFit() {
+    return prepared().stream()
+                .mapToLong(transaction -> check.touching(transaction.writes.changes()))
+                .sum()
+            <= MAX_CHECKED_ROWS
+        && prepared().stream()
+            .allMatch(transaction -> check.fits(transaction, transaction.writes.changes()));
   }
 
   private List<ShardTransaction> prepared() {

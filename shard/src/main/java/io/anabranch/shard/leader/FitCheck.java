@@ -47,8 +47,11 @@ final class FitCheck {
     this.translation = new Translation(change);
   }
 
-  boolean touches(List<RowChange> changes) {
-    return changes.stream().anyMatch(change -> translation.alteration(change.table()) != null);
+  /** Returns how many of the changes are to tables that the switch alters. */
+  long touching(List<RowChange> changes) {
+    return changes.stream()
+        .filter(change -> translation.alteration(change.table()) != null)
+        .count();
   }
 
   /**

@@ -211,7 +211,11 @@ final class Transactions {
       }
     }
     List<ShardTransaction> translated =
-        prepared.stream().filter(transaction -> transaction.database.equals(database)).toList();
+        prepared.stream()
+            .filter(transaction ->
+                transaction.database.equals(database)
+                    && transaction.tables.stream().anyMatch(translation::affects))
+            .toList();
     // Locks in the old schema's terms could pass for locks in the new one's.
     translated.forEach(transaction ->
         locks.release(
@@ -258,9 +262,15 @@ final class Transactions {
     if (database == null) {
       return;
     }
-    record.locks().forEach(key -> seize(transaction, key));
+    for (LockKey key : record.locks()) {
+      seize(transaction, key);
+      if (key.kind() == LockKey.Kind.ROW) {
+        transaction.tables.add(new TableId(key.object()));
+      }
+    }
     for (RowChange change : record.changes()) {
       transaction.writes.restore(change);
+      transaction.tables.add(change.table());
       seize(transaction, LockKey.row(record.database(), change.table(), change.key()));
       TableRules rules = compiler.rules(record.database(), database.schema(), change.table());
       List<UniqueValue> had = rules.uniqueValues(change.before());

@@ -1,6 +1,5 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -16,9 +15,14 @@ import java.util.List;
  */
 public record Prepared(
     DatabaseId database, int decider, List<RowChange> changes, List<LockKey> locks) {
+  /** Returns whether it wrote or locked rows of a table that a swap changes. */
+  boolean affectedBy(Translation translation) {
+    return changes.stream().anyMatch(change -> translation.affects(change.table()))
+        || locks.stream().anyMatch(lock -> !survives(lock, translation));
+  }
+
   /** Returns this transaction in the new schema. An armed shard prepares only what fits it. */
-  Prepared translate(SchemaChange change) {
-    var translation = new Translation(change);
+  Prepared translate(Translation translation) {
     var translated = new ArrayList<RowChange>();
     var byNewKey = new HashMap<LockKey, Integer>();
     for (RowChange old : changes) {
@@ -33,13 +37,12 @@ public record Prepared(
         }
       }
     }
-    List<LockKey> kept =
-        locks.stream()
-            .filter(lock ->
-                lock.kind() != LockKey.Kind.ROW
-                    || translation.keepsKeys(new TableId(lock.object())))
-            .toList();
+    List<LockKey> kept = locks.stream().filter(lock -> survives(lock, translation)).toList();
     return new Prepared(database, decider, translated, kept);
+  }
+
+  private static boolean survives(LockKey lock, Translation translation) {
+    return lock.kind() != LockKey.Kind.ROW || translation.keepsKeys(new TableId(lock.object()));
   }
 
   /** Under a new primary key, one row may leave the key that another takes. */

@@ -105,9 +105,11 @@ final class SwitchApplier {
 
   private SwitchRecord swap(Batch batch, SwitchRecord present, ShardCommand.Swap swap) {
     SwitchPlan plan = Objects.requireNonNull(present.plan());
+    var translation = new Translation(plan.change());
     for (var entry : List.copyOf(state.prepared().all().entrySet())) {
-      if (entry.getValue().database().equals(swap.database())) {
-        state.prepared().put(batch, entry.getKey(), entry.getValue().translate(plan.change()));
+      if (entry.getValue().database().equals(swap.database())
+          && entry.getValue().affectedBy(translation)) {
+        state.prepared().put(batch, entry.getKey(), entry.getValue().translate(translation));
       }
     }
     long position = role.swap(batch, swap.database(), swap.epochMillis());

@@ -41,6 +41,11 @@ public final class Translation {
     return altered.get(table);
   }
 
+  /** Returns whether the table is altered or dropped. */
+  public boolean affects(TableId table) {
+    return altered.containsKey(table) || dropped.contains(table);
+  }
+
   /** Returns whether the table's rows are still found under the same table id and keys. */
   public boolean keepsKeys(TableId table) {
     Altered alteration = altered.get(table);

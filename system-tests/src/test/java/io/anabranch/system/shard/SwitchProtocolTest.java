@@ -264,6 +264,50 @@ class SwitchProtocolTest extends ShardsTest {
     }
   }
 
+  @Test
+  void aCommitTooLargeToCheckMakesTheAttemptGiveWay() {
+    shards.build(WIDEN);
+    shards.arm(1);
+    t.insertAll(1, IntStream.range(3, 20_003).mapToObj(id -> List.<Object>of(id, id)).toList())
+        .count(session);
+
+    assertThat(shards.decide(1, Outcome.COMMIT)).isEqualTo(Outcome.ABORT);
+    shards.swap(2);
+    assertThat(shards.table("t").get(1, 20_000).rows(session)).containsExactly("20000|20000|4000");
+  }
+
+  @Test
+  void rowsThatMoveBehindTheCopyOrChangeTwiceDuringItEndUpRight() {
+    int rows = 200_000;
+    t.insertAll(0, IntStream.range(3, rows).mapToObj(id -> List.<Object>of(id, 0)).toList())
+        .count(session);
+    var stop = new AtomicBoolean();
+    CompletableFuture<Integer> mover =
+        shards.spawn(() -> {
+          Session own = shards.session();
+          int moved = 0;
+          do {
+            int id = rows - ++moved;
+            planned(table -> table.set(0, id, "id", "-id").count(own));
+            planned(table -> table.set(0, -id, "v", "5").count(own));
+            planned(table -> table.set(0, -id, "v", "v + 10").count(own));
+          } while (!stop.get());
+          return moved;
+        });
+    shards.alter(WIDEN);
+    stop.set(true);
+
+    int firstMoved = rows - mover.join();
+    List<String> expected =
+        Stream.of(
+                IntStream.range(1 - rows, 1 - firstMoved).mapToObj(id -> id + "|15|3"),
+                Stream.of("1|10|2", "2|20|4"),
+                IntStream.range(3, firstMoved).mapToObj(id -> id + "|0|0"))
+            .flatMap(part -> part)
+            .toList();
+    assertThat(shards.table("t").scan(0).rows(session)).isEqualTo(expected);
+  }
+
   /** Does as a gateway does: plans on the cached schema, and again if that was stale. */
   private void planned(Consumer<TestTable> statement) {
     try {
