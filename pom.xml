@@ -33,6 +33,7 @@
     <module>testkit</module>
     <module>system-tests</module>
     <module>simulation</module>
+    <module>checker</module>
   </modules>
 
   <properties>

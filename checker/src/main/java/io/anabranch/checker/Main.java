@@ -1,0 +1,151 @@
+package io.anabranch.checker;
+
+import io.anabranch.checker.check.Verdict;
+import io.anabranch.checker.faults.FaultRun;
+import io.anabranch.checker.faults.Scenario;
+import io.anabranch.checker.faults.Scenarios;
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.History;
+import io.anabranch.checker.history.Span;
+import io.anabranch.checker.workload.Patience;
+import io.anabranch.checker.workload.Tool;
+import io.anabranch.checker.workload.Workload;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The checker's command line. It exits with 1 if a rule was broken. */
+@Command(
+    name = "checker",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    showDefaultValues = true)
+public final class Main {
+  private static final Path LAUNCHER =
+      Path.of(System.getProperty("anabranch.launcher", "anabranch"));
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Main()).execute(arguments));
+  }
+
+  @Command(name = "record", description = "Run the workload on a cluster, and write its history.")
+  void recordHistory(
+      @Parameters(paramLabel = "HISTORY") Path file,
+      @Option(names = "--dir", required = true, description = "The folder of cluster.toml.")
+          Path folder,
+      @Option(names = "--seconds", defaultValue = "120") int seconds,
+      @Option(names = "--seed", defaultValue = "1") long seed,
+      @Option(
+              names = "--pause",
+              defaultValue = "10",
+              description = "A client's milliseconds between requests.")
+          int pauseMillis)
+      throws IOException, SQLException {
+    Instant end = Instant.now().plusSeconds(seconds);
+    try (var history = new History(file);
+        var workload =
+            new Workload(
+                new Tool(LAUNCHER, folder),
+                history,
+                "check" + end.getEpochSecond(),
+                seed,
+                pauseMillis)) {
+      System.out.println("recording");
+      while (Instant.now().isBefore(end) && !workload.isBroken()) {
+        Patience.sleep(200);
+      }
+    }
+  }
+
+  @Command(description = "Check a history against the promises.")
+  int check(
+      @Parameters(paramLabel = "HISTORY") Path file,
+      @Option(
+              names = "--faults",
+              description =
+                  "Lines of START END NAME, in Unix seconds by the recorder's clock, for faults from outside.")
+          Optional<Path> faults,
+      @Option(
+              names = "--faults-unknown",
+              description =
+                  "Faults came at unknown times: allow stalls, and a fault's errors, throughout.")
+          boolean unknown,
+      @Option(names = "--ignore-stalls", description = "For a busy machine.") boolean ignoreStalls)
+      throws IOException {
+    var events = new ArrayList<>(History.read(file));
+    if (faults.isPresent()) {
+      Files.readAllLines(faults.get()).stream()
+          .filter(line -> !line.isBlank())
+          .map(Main::fault)
+          .forEach(events::add);
+    }
+    if (unknown) {
+      events.add(new Event.Fault("unknown", "", new Span(0, Long.MAX_VALUE), true));
+    }
+    return report(Verdict.of(events, !ignoreStalls));
+  }
+
+  @Command(
+      description = "Start a cluster, play faults on it and check it. scripts/faults runs this.")
+  int faults(
+      @Parameters(paramLabel = "FOLDER") Path folder,
+      @Option(names = "--seed", defaultValue = "1") long seed,
+      @Option(names = "--count", defaultValue = "100") int count,
+      @Option(
+              names = "--lane",
+              defaultValue = "0",
+              description = "Which share of the seed's faults to play.")
+          int lane,
+      @Option(names = "--lanes", defaultValue = "1") int lanes,
+      @Option(
+              names = "--only",
+              defaultValue = ".*",
+              description = "A regular expression for the faults' names.")
+          String only,
+      @Option(names = "--ignore-stalls", description = "For a busy machine.") boolean ignoreStalls)
+      throws IOException, SQLException {
+    var deck = new ArrayList<>(Scenarios.matching(only));
+    com.google.common.base.Preconditions.checkArgument(
+        !deck.isEmpty(), "no fault matches %s", only);
+    var random = new SplittableRandom(seed);
+    var drawn = new ArrayList<Scenario>();
+    while (drawn.size() < count * lanes) {
+      Collections.shuffle(deck, random);
+      drawn.addAll(deck);
+    }
+    List<Scenario> share =
+        java.util.stream.IntStream.range(0, count)
+            .mapToObj(i -> drawn.get(i * lanes + lane))
+            .toList();
+    var run = new FaultRun(LAUNCHER, folder, 2 + lane % 3, seed * 1000 + lane, true);
+    return report(Verdict.of(run.play(share), !ignoreStalls));
+  }
+
+  private static int report(Verdict verdict) {
+    System.out.print(verdict);
+    return verdict.passed() ? 0 : 1;
+  }
+
+  private static Event.Fault fault(String line) {
+    String[] words = line.strip().split("\\s+", 3);
+    com.google.common.base.Preconditions.checkArgument(
+        words.length == 3, "expected START END NAME: %s", line);
+    return new Event.Fault(words[2], "", new Span(micros(words[0]), micros(words[1])), true);
+  }
+
+  private static long micros(String seconds) {
+    return new BigDecimal(seconds).movePointRight(6).longValue();
+  }
+}

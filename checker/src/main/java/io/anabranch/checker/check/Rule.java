@@ -1,0 +1,40 @@
+package io.anabranch.checker.check;
+
+/** What a history must show. Each rule is a part of a promise or of the interface. */
+public enum Rule {
+  /** An acknowledged write stays, once, and no version of a row has two writers. */
+  NO_WRITE_LOST,
+  /** A row holds exactly what its writes made of it, and a scan has each row once. */
+  NO_ROW_CHANGED,
+  NO_FAILED_WRITE_PRESENT,
+  /** A transaction is there on all its shards and tables or on none. */
+  TRANSACTIONS_ATOMIC,
+  TOTALS_CONSERVED,
+  /** Production's reads and writes of each key fit one order that respects real time. */
+  LINEARIZABLE,
+  /** Positions grow with each commit on a shard, and no two commits share one. */
+  POSITIONS_ORDERED,
+  /** A branch holds exactly the commits at or below P, and a paused one stands still. */
+  BRANCH_EQUALS_MODEL,
+  /** A cut never has a connection's later commit without its earlier one. */
+  CUT_KEEPS_ORDER,
+  P_NEVER_GOES_BACK,
+  /** A new branch, and one that was waited for, has all that was acknowledged before. */
+  P_CATCHES_UP,
+  /** A write on a branch shows on no other database. */
+  BRANCH_WRITES_STAY,
+  NO_BRANCH_WRITE_LOST,
+  /** Generated and rewritten values are right, and production's rows obey its constraint. */
+  ROWS_TRANSLATED,
+  /** A schema shows only once its swap is allowed, never if cancelled, and always once merged. */
+  MERGE_WHOLE_OR_ABSENT,
+  NEVER_OLD_AFTER_NEW,
+  BRANCH_KEEPS_ITS_SCHEMA,
+  CONFLICT_REFUSED,
+  VERIFY_FINDS_NOTHING,
+  /** Without a fault in production, no statement of a write takes over 300 ms. */
+  NO_WRITE_BLOCKED,
+  ONLY_ALLOWED_ERRORS,
+  /** No node dies by itself, and all work goes on after a fault without an operator. */
+  RECOVERS
+}

@@ -1,0 +1,141 @@
+package io.anabranch.checker.check;
+
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Event.Failure;
+import io.anabranch.checker.history.Event.Fault;
+import io.anabranch.checker.history.Event.Write;
+import io.anabranch.checker.history.Span;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks errors, stalls and recovery: what a fault may cost, and what nothing else may. */
+final class ServiceChecks {
+  static final int LONGEST_BLOCK_MILLIS = 300;
+  private static final int DIFFERENCE_FOUND = 4;
+
+  /**
+   * SQLSTATE classes: connection, rollback, resources, prerequisite state, intervention, system.
+   */
+  private static final Set<String> FAULT_CLASSES = Set.of("08", "40", "53", "55", "57", "58");
+
+  private final Events events;
+  private final Findings findings;
+  private final List<Fault> faults;
+  private final Map<Integer, Span> swaps = new HashMap<>();
+
+  ServiceChecks(Events events, Findings findings) {
+    this.events = events;
+    this.findings = findings;
+    faults = events.all(Fault.class);
+    events
+        .all(Event.SwapAllowed.class)
+        .forEach(swap -> swaps.put(swap.generation(), new Span(swap.time(), Long.MAX_VALUE)));
+    events
+        .all(Event.MergeEnded.class)
+        .forEach(merge ->
+            swaps.computeIfPresent(
+                merge.generation(), (_, span) -> new Span(span.start(), merge.time())));
+  }
+
+  void checkErrors() {
+    for (Write write : events.all(Write.class)) {
+      Failure failure = write.failure();
+      if (failure != null) {
+        boolean misfit = write.legs().getFirst().amount() < 0;
+        boolean rejected = misfit && failure.sqlState().equals("23514");
+        findings.require(
+            rejected
+                || allowed(
+                    Event.PRODUCTION, write.span(), misfit || write.legs().size() > 1, failure),
+            Rule.ONLY_ALLOWED_ERRORS,
+            write);
+      }
+    }
+    for (var write : events.all(Event.OwnWrite.class)) {
+      findings.require(
+          write.failure() == null
+              || allowed(write.database(), write.span(), false, write.failure()),
+          Rule.ONLY_ALLOWED_ERRORS,
+          write);
+    }
+    for (var read : events.all(Event.ReadFailed.class)) {
+      findings.require(
+          allowed(read.database(), read.span(), read.inTransaction(), read.failure()),
+          Rule.ONLY_ALLOWED_ERRORS,
+          read);
+    }
+    for (var command : events.all(Event.Command.class)) {
+      findings.require(command.exitCode() != DIFFERENCE_FOUND, Rule.VERIFY_FINDS_NOTHING, command);
+      findings.require(
+          command.proper() || duringFault(command.span(), false),
+          Rule.ONLY_ALLOWED_ERRORS,
+          command);
+    }
+    events
+        .all(Event.Breakdown.class)
+        .forEach(breakdown ->
+            findings.require(
+                false,
+                Rule.RECOVERS,
+                Instant.ofEpochMilli(breakdown.time() / 1000),
+                breakdown.what()));
+    findings.require(
+        events.all(Event.Read.class).stream()
+            .anyMatch(read ->
+                read.extent() == Event.Extent.CUT && read.database().equals(Event.PRODUCTION)),
+        Rule.RECOVERS,
+        "production was never read at rest");
+  }
+
+  void checkStalls() {
+    List<Event.Hiccup> hiccups = events.all(Event.Hiccup.class);
+    for (Write write : calmWrites()) {
+      if (write.slowest().millis() > LONGEST_BLOCK_MILLIS) {
+        long idle =
+            hiccups.stream()
+                .map(Event.Hiccup::span)
+                .filter(write.slowest()::overlaps)
+                .mapToLong(Span::millis)
+                .sum();
+        findings.require(
+            false,
+            Rule.NO_WRITE_BLOCKED,
+            "write",
+            write.id(),
+            "at",
+            write.slowest(),
+            "(the checker itself stood still for",
+            idle,
+            "ms; merging:",
+            duringSwap(write.slowest()) + ")");
+      }
+    }
+  }
+
+  /** Returns the writes whose slowest statement met no fault in production. */
+  List<Write> calmWrites() {
+    return events.all(Write.class).stream()
+        .filter(write -> !duringFault(write.slowest(), true))
+        .toList();
+  }
+
+  private boolean allowed(String database, Span span, boolean inTransaction, Failure failure) {
+    if (duringFault(span, database.equals(Event.PRODUCTION))) {
+      return FAULT_CLASSES.stream().anyMatch(failure.sqlState()::startsWith);
+    }
+    return inTransaction && failure.sqlState().equals("40001") && duringSwap(span);
+  }
+
+  private boolean duringSwap(Span span) {
+    return swaps.values().stream().anyMatch(span::overlaps);
+  }
+
+  private boolean duringFault(Span span, boolean onlyProduction) {
+    return faults.stream()
+        .anyMatch(
+            fault -> (fault.inProduction() || !onlyProduction) && fault.span().overlaps(span));
+  }
+}

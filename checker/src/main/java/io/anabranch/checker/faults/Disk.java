@@ -1,0 +1,114 @@
+package io.anabranch.checker.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** A node's data folder, and what can befall it. The node must not be running, unless noted. */
+final class Disk {
+  private final Path root;
+  private final Path image;
+  private final Path copy;
+
+  Disk(Path root) throws IOException {
+    this.root = Files.createDirectories(root);
+    image = root.resolveSibling(root.getFileName() + ".image");
+    copy = root.resolveSibling(root.getFileName() + ".copy");
+  }
+
+  Path data() {
+    return root.resolve("data");
+  }
+
+  /** Makes this a file system of its own, so that it can fill up and lose power. */
+  void format() {
+    Programs.run(
+        "mkfs.ext4",
+        "-q",
+        "-m",
+        "0",
+        "-b",
+        "4096",
+        "-E",
+        "lazy_itable_init=1,lazy_journal_init=1",
+        image,
+        "2G");
+    mount();
+  }
+
+  /**
+   * Keeps only what had reached the device. The image is copied while unsynced writes are still in
+   * the page cache above it, and the copy takes its place.
+   */
+  void losePower() {
+    Path cut = root.resolveSibling(root.getFileName() + ".cut");
+    Programs.run("cp", "--sparse=always", image, cut);
+    Programs.run("umount", "--lazy", root);
+    Programs.run("mv", cut, image);
+    mount();
+  }
+
+  /** Takes all the free room of a formatted disk, while the node runs. */
+  void fill() throws IOException {
+    com.google.common.base.Preconditions.checkState(
+        Files.exists(image), "only a disk of its own may be filled");
+    // Asking for the whole disk fails, and keeps what it got.
+    Programs.start(new ProcessBuilder("fallocate", "-l", "2G", root.resolve("ballast").toString()))
+        .onExit()
+        .join();
+    com.google.common.base.Preconditions.checkState(
+        Files.getFileStore(root).getUsableSpace() < 1 << 20, "the disk did not fill");
+  }
+
+  void free() throws IOException {
+    Files.delete(root.resolve("ballast"));
+  }
+
+  void erase() {
+    Programs.run("rm", "-rf", data());
+  }
+
+  /** Keeps a copy. The node may be paused. */
+  void keepCopy() {
+    Programs.run("cp", "-a", data(), copy);
+  }
+
+  void restoreCopy() {
+    erase();
+    Programs.run("mv", copy, data());
+    Programs.run("sync", "-f", data());
+  }
+
+  /** Flips a bit in the written part of each file whose path matches, and returns how many. */
+  int damage(String pattern, RandomGenerator random) throws IOException {
+    var matcher = root.getFileSystem().getPathMatcher("glob:" + pattern);
+    List<Path> files;
+    try (Stream<Path> all = Files.walk(data())) {
+      files = all.filter(matcher::matches).sorted().toList();
+    }
+    for (Path file : files) {
+      byte[] bytes = Files.readAllBytes(file);
+      int written = bytes.length;
+      while (written > 0 && bytes[written - 1] == 0) {
+        written--;
+      }
+      if (written > 0) {
+        bytes[random.nextInt(written / 2 + 1)] ^= 1;
+      }
+      // A new file, since a snapshot's files are hard links to the store's.
+      Files.move(
+          Files.write(root.resolve("damaged"), bytes),
+          file,
+          java.nio.file.StandardCopyOption.ATOMIC_MOVE);
+    }
+    return files.size();
+  }
+
+  /** The long commit interval keeps the journal from syncing what the node did not. */
+  private void mount() {
+    Programs.run("mount", "-o", "loop,discard,noinit_itable,commit=600", image, root);
+  }
+}

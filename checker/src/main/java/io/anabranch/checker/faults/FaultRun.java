@@ -1,0 +1,73 @@
+package io.anabranch.checker.faults;
+
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.History;
+import io.anabranch.checker.history.Span;
+import io.anabranch.checker.workload.Commands;
+import io.anabranch.checker.workload.Patience;
+import io.anabranch.checker.workload.Tool;
+import io.anabranch.checker.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Starts a cluster in a new folder, and plays faults on it one after another under the workload.
+ *
+ * @param isolated whether each node gets its own network and file system, which needs root
+ */
+public record FaultRun(Path launcher, Path folder, int shards, long seed, boolean isolated) {
+  /** After all nodes are up, the time for clients and nodes to connect again. */
+  private static final int SETTLE_MILLIS = 2000;
+
+  private static final int CLIENT_PAUSE_MILLIS = 20;
+
+  /** Returns the history, which is also left in the folder with the nodes' logs. */
+  public List<Event> play(List<Scenario> scenarios) throws IOException, SQLException {
+    Path file = Files.createDirectories(folder).resolve("history.jsonl");
+    var tool = new Tool(launcher, folder);
+    try (var history = new History(file);
+        var cluster =
+            new Cluster(
+                folder.toAbsolutePath(), shards, tool, history, isolated ? new Network() : null)) {
+      cluster.recover();
+      new ExtraLoad(new Commands(tool, history).url(Event.PRODUCTION)).createTable();
+      try (var workload =
+          new Workload(new Tool(launcher, folder), history, "check", seed, CLIENT_PAUSE_MILLIS)) {
+        var random = new SplittableRandom(seed);
+        for (Scenario scenario : scenarios) {
+          Patience.sleep(random.nextInt(2000));
+          if (workload.isBroken()
+              || !play(scenario, new Stage(cluster, workload, random.split()), history)) {
+            break;
+          }
+        }
+      }
+      cluster.all().forEach(Machine::start);
+    }
+    return History.read(file);
+  }
+
+  /** Returns whether the cluster recovered. */
+  private static boolean play(Scenario scenario, Stage stage, History history) {
+    System.out.println(Instant.now() + " " + scenario.name());
+    try {
+      scenario.script().play(stage);
+      stage.cluster().recover();
+      Patience.sleep(SETTLE_MILLIS);
+      return true;
+    } catch (IOException | RuntimeException e) {
+      history.add(new Event.Breakdown(Span.now(), scenario.name() + ": " + e));
+      return false;
+    } finally {
+      stage
+          .fault(scenario.name())
+          .ifPresentOrElse(
+              history::add, () -> System.out.println("  missed: the failpoint was not reached"));
+    }
+  }
+}

@@ -1,0 +1,300 @@
+package io.anabranch.checker.faults;
+
+import io.anabranch.checker.workload.Cycles.Course;
+import io.anabranch.checker.workload.Patience;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Every fault of the long suite. */
+public final class Scenarios {
+  private static final Aim SEED_COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
+  private final List<Scenario> all = new ArrayList<>();
+
+  private Scenarios() {
+    addProcessFaults();
+    addNetworkFaults();
+    addDiskFaults();
+    addLogFaults();
+    for (Aim aim : Aim.all()) {
+      add("crash at " + aim, stage -> stage.aim(aim, Machine::kill));
+      add("freeze at " + aim, stage -> stage.aim(aim, machine -> freeze(stage, machine)));
+    }
+  }
+
+  /** Returns the scenarios whose whole name matches the regular expression. */
+  public static List<Scenario> matching(String pattern) {
+    return new Scenarios()
+        .all.stream().filter(scenario -> scenario.name().matches(pattern)).toList();
+  }
+
+  private void addProcessFaults() {
+    onEach(
+        Role.all(),
+        "kill",
+        (stage, machine) -> {
+          machine.kill();
+          stage.linger();
+        });
+    onEach(
+        Role.all(),
+        "pause",
+        (stage, machine) -> {
+          machine.pause();
+          stage.linger();
+          machine.resume();
+        });
+    onEach(Role.all(), "restart", (_, machine) -> machine.stopCleanly());
+    add(
+        "kill everything",
+        stage -> stage.strike(stage.cluster().all()).parallelStream().forEach(Machine::kill));
+    add(
+        "restart everything",
+        stage ->
+            stage.strike(stage.cluster().all()).parallelStream().forEach(Machine::stopCleanly));
+    add(
+        "kill the command line",
+        stage -> {
+          stage.begin();
+          for (int i = 0; i < 8; i++) {
+            Patience.sleep(stage.random().nextInt(200, 1500));
+            Patience.until("a command to kill", stage.tool()::killRunning);
+          }
+        });
+    add("overload", stage -> stage.extraLoad().overload(Duration.ofSeconds(5)));
+    for (Side side : Side.values()) {
+      add(
+          "kill two of " + side,
+          stage -> {
+            stage.strike(shuffled(stage, side).subList(0, 2)).forEach(Machine::kill);
+            stage.linger();
+          });
+    }
+  }
+
+  private void addNetworkFaults() {
+    partition(Role.all(), "isolate", Network::isolate);
+    partition(Role.withDisks(), "lose packets from", Network::mute);
+    partition(Role.withDisks(), "lose packets to", Network::deafen);
+    partition(Role.withDisks(), "block connections from", Network::blockOutgoing);
+    partition(Role.withDisks(), "block connections to", Network::blockIncoming);
+    onEach(
+        Role.withDisks(),
+        "cut one link of",
+        (stage, machine) -> {
+          stage
+              .network()
+              .separate(
+                  machine,
+                  shuffled(stage, machine.side()).stream()
+                      .filter(other -> !other.equals(machine))
+                      .findFirst()
+                      .orElseThrow());
+          stage.linger();
+          stage.network().heal();
+        });
+  }
+
+  private void addDiskFaults() {
+    onEach(Role.withDisks(), "power loss on", (_, machine) -> losePower(List.of(machine)));
+    add("power loss on everything", stage -> losePower(stage.strike(stage.cluster().all())));
+    onEach(
+        Role.withDisks(),
+        "empty disk on",
+        (_, machine) -> {
+          machine.kill();
+          machine.disk().erase();
+        });
+    onEach(
+        Role.withDisks(),
+        "old disk on",
+        (stage, machine) -> {
+          keepCopy(stage, machine);
+          stage.linger();
+          machine.kill();
+          machine.disk().restoreCopy();
+        });
+    onEach(
+        Role.withDisks(),
+        "slow disk on",
+        (stage, machine) -> {
+          Process tracer = machine.slowSyncs(stage.random().nextInt(50, 1500));
+          Patience.sleep(2000);
+          stage.linger();
+          tracer.destroy();
+          tracer.onExit().join();
+        });
+    onEach(
+        Role.withDisks(),
+        "full disk on",
+        (stage, machine) -> {
+          machine.mayDie(true);
+          machine.disk().fill();
+          stage.trimLog();
+          stage.linger();
+          machine.disk().free();
+        });
+    onEach(
+        Role.withDisks(),
+        "damaged log on",
+        (stage, machine) -> {
+          machine.kill();
+          machine.disk().damage("**.segment", stage.random());
+        });
+    for (Side side : Side.values()) {
+      add(
+          "power loss on all of " + side,
+          stage -> losePower(stage.strike(stage.cluster().replicas(side))));
+      add(
+          "old disk, with the other holder cut off, in " + side,
+          stage -> forget(stage, side, Disk::restoreCopy));
+      add(
+          "empty disk, with the other holder cut off, in " + side,
+          stage ->
+              forget(
+                  stage,
+                  side,
+                  disk -> {
+                    disk.restoreCopy();
+                    disk.erase();
+                  }));
+    }
+    for (Aim aim :
+        List.of(
+            new Aim("seed.checkpointed", Side.PRODUCTION, Course.SEEDED),
+            new Aim("transfer.file-copied", Side.BRANCH, Course.SEEDED),
+            SEED_COPIED)) {
+      add(
+          "damaged snapshot at " + aim,
+          stage ->
+              stage.aim(
+                  aim,
+                  machine ->
+                      System.out.println(
+                          "  damaged files: "
+                              + machine.disk().damage("**/role/**.sst", stage.random()))));
+    }
+  }
+
+  private void addLogFaults() {
+    for (Aim aim :
+        List.of(
+            new Aim("seed.begun", Side.BRANCH, Course.SEEDED),
+            SEED_COPIED,
+            new Aim("build.loaded", Side.PRODUCTION, Course.DIRECT),
+            new Aim("catalog.switch.decided", Side.CONTROL, Course.DIRECT))) {
+      add("log trimmed at " + aim, stage -> stage.aim(aim, _ -> stage.trimLog()));
+    }
+    add(
+        "log trimmed while the branch cluster is paused",
+        stage -> {
+          List<Machine> mirrors = stage.strike(stage.cluster().replicas(Side.BRANCH));
+          mirrors.forEach(Machine::pause);
+          stage.trimLog();
+          stage.linger();
+          mirrors.forEach(Machine::resume);
+        });
+    add(
+        "log trimmed while the branch cluster is down",
+        stage -> {
+          stage.strike(stage.cluster().replicas(Side.BRANCH)).forEach(Machine::kill);
+          stage.trimLog();
+          stage.linger();
+        });
+    add(
+        "log trimmed while the clusters are apart",
+        stage -> {
+          for (Machine mirror : stage.strike(stage.cluster().replicas(Side.BRANCH))) {
+            stage
+                .cluster()
+                .replicas(Side.PRODUCTION)
+                .forEach(source -> stage.network().separate(mirror, source));
+          }
+          stage.trimLog();
+          stage.linger();
+          stage.network().heal();
+        });
+  }
+
+  /** Stops just the thread at the failpoint or, as often, its whole process. */
+  private static void freeze(Stage stage, Machine machine) {
+    if (stage.random().nextBoolean()) {
+      machine.pause();
+    }
+    Patience.sleep(stage.random().nextInt(400, 5000));
+    machine.resume();
+  }
+
+  private static void losePower(List<Machine> machines) {
+    machines.parallelStream().forEach(Machine::pause);
+    machines.parallelStream()
+        .forEach(machine -> {
+          machine.kill();
+          machine.disk().losePower();
+        });
+  }
+
+  /** Copies the disk of a running node or, as often, of one that stopped cleanly. */
+  private static void keepCopy(Stage stage, Machine machine) {
+    if (stage.random().nextBoolean()) {
+      machine.stopCleanly();
+    } else {
+      machine.pause();
+    }
+    machine.disk().keepCopy();
+    machine.resume();
+    stage.cluster().recover();
+  }
+
+  /**
+   * Two replicas acknowledge writes that the third never sees. Then one of the two forgets them and
+   * the other is cut off, which leaves a majority that knows nothing of those writes.
+   */
+  private static void forget(Stage stage, Side side, Consumer<Disk> loss) {
+    List<Machine> replicas = stage.strike(shuffled(stage, side));
+    Machine forgetful = replicas.get(0);
+    keepCopy(stage, forgetful);
+    stage.network().isolate(replicas.get(1));
+    Patience.sleep(5000);
+    forgetful.kill();
+    loss.accept(forgetful.disk());
+    stage.network().heal();
+    stage.network().isolate(replicas.get(2));
+    forgetful.start();
+    Patience.sleep(12_000);
+    stage.network().heal();
+  }
+
+  private static List<Machine> shuffled(Stage stage, Side side) {
+    var replicas = new ArrayList<>(stage.cluster().replicas(side));
+    Collections.shuffle(replicas, stage.random());
+    return replicas;
+  }
+
+  private interface Blow {
+    void strike(Stage stage, Machine machine) throws IOException;
+  }
+
+  private void partition(List<Role> roles, String name, BiConsumer<Network, Machine> cut) {
+    onEach(
+        roles,
+        name,
+        (stage, machine) -> {
+          cut.accept(stage.network(), machine);
+          stage.linger();
+          stage.network().heal();
+        });
+  }
+
+  private void onEach(List<Role> roles, String name, Blow blow) {
+    roles.forEach(role -> add(name + " " + role, stage -> blow.strike(stage, stage.strike(role))));
+  }
+
+  private void add(String name, Scenario.Script script) {
+    all.add(new Scenario(name, script));
+  }
+}

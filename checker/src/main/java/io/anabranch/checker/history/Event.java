@@ -1,0 +1,125 @@
+package io.anabranch.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that a client sent and got back, or that was done to the cluster. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  String PRODUCTION = "production";
+
+  /** The first event: the version of this format, and the shard of each account from 0. */
+  record Setup(int format, List<Integer> shards) implements Event {
+    public static final int FORMAT = 1;
+  }
+
+  /** What the interface lets a client conclude about its commit. */
+  enum Outcome {
+    ACKNOWLEDGED,
+    FAILED,
+    UNKNOWN
+  }
+
+  record Failure(String sqlState, String message) {}
+
+  /**
+   * What a write does to one account.
+   *
+   * @param removesEntry the write whose entry is deleted, or 0
+   */
+  record Leg(long account, long delta, int amount, boolean addsEntry, long removesEntry) {}
+
+  /**
+   * A production commit: one statement if it has one leg, otherwise a transaction.
+   *
+   * @param slowest the statement that took longest
+   * @param positions by shard; empty if the client never learned them
+   */
+  record Write(
+      long id,
+      int connection,
+      Span span,
+      Span slowest,
+      List<Leg> legs,
+      Outcome outcome,
+      @Nullable Failure failure,
+      List<Row> returned,
+      Map<Integer, Long> positions)
+      implements Event {}
+
+  /** A write on a branch, which sets an account's owner to the write's id. */
+  record OwnWrite(
+      String database,
+      long id,
+      long account,
+      Span span,
+      Outcome outcome,
+      @Nullable Failure failure,
+      List<Row> returned)
+      implements Event {}
+
+  enum Extent {
+    /** One account. */
+    POINT,
+    /** Both tables, while they change. */
+    SCAN,
+    /** Both tables of a paused branch, or of production at rest. */
+    CUT
+  }
+
+  /** A read. On a branch, P was {@code before} earlier than it and {@code after} later. */
+  record Read(
+      String database,
+      int connection,
+      Span span,
+      Extent extent,
+      List<Long> before,
+      List<Long> after,
+      List<Row> rows)
+      implements Event {}
+
+  record ReadFailed(String database, Span span, boolean inTransaction, Failure failure)
+      implements Event {}
+
+  /**
+   * The positions that a database reported.
+   *
+   * @param covers a time by which every acknowledged write must be within them, or 0
+   */
+  record Positions(String database, Span span, List<Long> positions, long covers)
+      implements Event {}
+
+  /** A schema that a branch was given, and the epoch that its accounts must show. */
+  record Generation(int number, int epoch) implements Event {}
+
+  /** A branch took a generation of the schema: by its creation, its DDL or a rebase. */
+  record Reshape(String database, Span span, int generation) implements Event {}
+
+  /** From this time production may swap to the generation. */
+  record SwapAllowed(int generation, long time) implements Event {}
+
+  /** The command that followed a merge has returned. */
+  record MergeEnded(
+      int generation,
+      long time,
+      String state,
+      boolean conflicting,
+      int swapAttempts,
+      double longestBlockMillis)
+      implements Event {}
+
+  /** A run of the command line, and whether the workload counts its answer as a proper one. */
+  record Command(List<String> arguments, Span span, int exitCode, boolean proper, String output)
+      implements Event {}
+
+  /** A fault, until the cluster had recovered. One elsewhere excuses nothing in production. */
+  record Fault(String kind, String target, Span span, boolean inProduction) implements Event {}
+
+  /** A node died by itself, or work did not go on without an operator. */
+  record Breakdown(long time, String what) implements Event {}
+
+  /** The checker's own process did not run for this long, so the machine was overloaded. */
+  record Hiccup(Span span) implements Event {}
+}

@@ -1,0 +1,161 @@
+package io.anabranch.checker.workload;
+
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Span;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection, opened again after it is lost. It belongs to one thread at a time. */
+public final class Session implements AutoCloseable {
+  private static final AtomicInteger NUMBERS = new AtomicInteger();
+  private static final int FETCH_ROWS = 500;
+  private final URI url;
+  private @Nullable Connection connection;
+  private int number;
+  private Span slowest = new Span(0, 0);
+
+  /** Reads the current row of a result. */
+  public interface RowReader<T> {
+    T read(ResultSet result) throws SQLException;
+  }
+
+  public Session(URI url) {
+    this.url = url;
+  }
+
+  /** Returns a number that no other connection of this run has. */
+  int number() {
+    return number;
+  }
+
+  /** Returns the slowest statement since the last call. */
+  Span takeSlowest() {
+    Span taken = slowest;
+    slowest = new Span(0, 0);
+    return taken;
+  }
+
+  public <T> List<T> query(RowReader<T> reader, String sql, Object... values) throws SQLException {
+    try (var statement = connection().prepareStatement(sql)) {
+      statement.setFetchSize(FETCH_ROWS);
+      for (int i = 0; i < values.length; i++) {
+        statement.setObject(i + 1, values[i]);
+      }
+      var rows = new ArrayList<T>();
+      long start = Span.now();
+      try (ResultSet result = statement.execute() ? statement.getResultSet() : null) {
+        while (result != null && result.next()) {
+          rows.add(reader.read(result));
+        }
+      } finally {
+        time(start);
+      }
+      return rows;
+    }
+  }
+
+  public void execute(String sql, Object... values) throws SQLException {
+    query(_ -> "", sql, values);
+  }
+
+  void begin() throws SQLException {
+    connection().setAutoCommit(false);
+  }
+
+  void commit() throws SQLException {
+    long start = Span.now();
+    try {
+      connection().commit();
+    } finally {
+      time(start);
+    }
+    connection().setAutoCommit(true);
+  }
+
+  List<Long> positions() throws SQLException {
+    return List.copyOf(byShard("anabranch_positions()").values());
+  }
+
+  Map<Integer, Long> lastCommit() throws SQLException {
+    return byShard("anabranch_last_commit()");
+  }
+
+  /** Applies the interface's rule to an error from the statement that commits. */
+  Event.Outcome outcomeOf(SQLException error) {
+    try {
+      return "40003".equals(error.getSQLState()) || (connection != null && connection.isClosed())
+          ? Event.Outcome.UNKNOWN
+          : Event.Outcome.FAILED;
+    } catch (SQLException e) {
+      return Event.Outcome.UNKNOWN;
+    }
+  }
+
+  /** Makes the session usable after an error, and describes the error. */
+  public Event.Failure recover(SQLException error) {
+    try {
+      if (connection != null && !connection.getAutoCommit()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    } catch (SQLException lost) {
+      close();
+    }
+    Patience.sleep(connection == null ? 200 : 20);
+    return new Event.Failure(
+        String.valueOf(error.getSQLState()), String.valueOf(error.getMessage()));
+  }
+
+  @Override
+  public void close() {
+    Connection closing = connection;
+    connection = null;
+    try {
+      if (closing != null) {
+        closing.close();
+      }
+    } catch (SQLException lost) {
+      // It is already gone, which is all that was wanted.
+    }
+  }
+
+  private Map<Integer, Long> byShard(String function) throws SQLException {
+    var positions = new TreeMap<Integer, Long>();
+    query(
+            row -> Map.entry(row.getInt("shard"), row.getLong("position")),
+            "SELECT * FROM " + function)
+        .forEach(entry -> positions.put(entry.getKey(), entry.getValue()));
+    return positions;
+  }
+
+  private void time(long start) {
+    Span span = Span.since(start);
+    if (span.millis() >= slowest.millis()) {
+      slowest = span;
+    }
+  }
+
+  private Connection connection() throws SQLException {
+    if (connection == null) {
+      String[] user = url.getUserInfo().split(":", 2);
+      var properties = new java.util.Properties();
+      properties.putAll(Map.of("user", user[0], "password", user[1], "socketTimeout", "60"));
+      String options = url.getRawQuery() == null ? "" : "?" + url.getRawQuery();
+      number = NUMBERS.incrementAndGet();
+      connection =
+          DriverManager.getConnection(
+              "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + options,
+              properties);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,176 @@
+package io.anabranch.checker.workload;
+
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Row;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The workload's two tables and all the SQL on them. The prefix keeps runs on one cluster apart.
+ */
+record Tables(String prefix, int accounts) {
+  /** The last accounts are kept for clients that would otherwise block the rest. */
+  static final int RESERVED = 32;
+
+  private static final int LOAD_BATCH = 500;
+  private static final String ACCOUNT_BASIS = "(version + balance)";
+
+  String named(String sql) {
+    return sql.replace("@", prefix + "_");
+  }
+
+  /** Picks an ordinary account, each about as likely as the inverse of its number. */
+  long skewed(RandomGenerator random) {
+    return (long) Math.pow(accounts - RESERVED, random.nextDouble());
+  }
+
+  /** Creates and fills the tables, and returns the shard of each account. */
+  List<Integer> create(Session session) throws SQLException {
+    session.execute(
+        named(
+            "CREATE TABLE @accounts (account bigint PRIMARY KEY, version bigint NOT NULL DEFAULT 0, balance bigint NOT NULL DEFAULT 0, amount integer NOT NULL DEFAULT 0, trail text NOT NULL DEFAULT '', owner bigint NOT NULL DEFAULT 0, epoch integer NOT NULL DEFAULT 0, %s, CONSTRAINT @accounts_0 CHECK (amount <> -%d))"
+                .formatted(stamp(ACCOUNT_BASIS, 0), Row.GENERATIONS)));
+    session.execute(
+        named(
+            "CREATE TABLE @entries (account bigint, write_id bigint, amount bigint NOT NULL, %s, PRIMARY KEY (account, write_id), CONSTRAINT @entries_0 CHECK (write_id > 0))"
+                .formatted(stamp("amount", 0))));
+    session.execute(named("CREATE INDEX @by_amount_0 ON @accounts (amount)"));
+    session.execute(named("CREATE UNIQUE INDEX @by_write ON @entries (write_id, account)"));
+    for (int first = 0; first < accounts; first += LOAD_BATCH) {
+      session.execute(
+          named("INSERT INTO @accounts (account) VALUES ")
+              + IntStream.range(first, Math.min(accounts, first + LOAD_BATCH))
+                  .mapToObj(id -> "(" + id + ")")
+                  .collect(Collectors.joining(",")));
+    }
+    return session.query(
+        row -> row.getInt(1),
+        named("SELECT anabranch_shard_of(account) FROM @accounts ORDER BY account"));
+  }
+
+  /**
+   * Returns the DDL from one generation to another. Each ALTER drops a constraint of the old one,
+   * so that repeating it after an unknown outcome fails and cannot apply it twice.
+   */
+  List<String> edits(Event.Generation from, Event.Generation to) {
+    int old = from.number();
+    int next = to.number();
+    String rewrite = to.epoch() > from.epoch() ? ", ALTER epoch TYPE integer USING epoch + 1" : "";
+    return Stream.of(
+            "ALTER TABLE @accounts DROP CONSTRAINT @accounts_%d, DROP COLUMN stamp, ADD COLUMN %s, ALTER amount TYPE %s, ADD CONSTRAINT @accounts_%d CHECK (amount <> -%d)%s"
+                .formatted(
+                    old,
+                    stamp(ACCOUNT_BASIS, next),
+                    next % 2 == 0 ? "integer" : "bigint",
+                    next,
+                    next,
+                    rewrite),
+            "ALTER TABLE @entries DROP CONSTRAINT @entries_%d, DROP COLUMN stamp, ADD COLUMN %s, ADD CONSTRAINT @entries_%d CHECK (write_id > -%d)"
+                .formatted(old, stamp("amount", next), next, next),
+            "CREATE INDEX IF NOT EXISTS @by_amount_%d ON @accounts (amount, %s)"
+                .formatted(next, next % 2 == 0 ? "version" : "balance"),
+            "DROP INDEX IF EXISTS @by_amount_%d".formatted(old))
+        .map(this::named)
+        .toList();
+  }
+
+  /** Runs one leg of a write, adding what each statement returns as soon as it does. */
+  void apply(Session session, long write, Event.Leg leg, List<Row> returned) throws SQLException {
+    String id =
+        com.google.common.base.Strings.padStart(Long.toString(write), Row.Account.ID_DIGITS, '0');
+    returned.addAll(
+        session.query(
+            Tables::account,
+            named(
+                "UPDATE @accounts SET version = version + 1, balance = balance + ?, amount = ?, trail = left(? || trail, "
+                    + Row.Account.TRAIL_LENGTH
+                    + ") WHERE account = ? RETURNING *"),
+            leg.delta(),
+            leg.amount(),
+            id,
+            leg.account()));
+    if (leg.addsEntry()) {
+      returned.addAll(
+          session.query(
+              Tables::entry,
+              named(
+                  "INSERT INTO @entries (account, write_id, amount) VALUES (?, ?, ?) RETURNING *"),
+              leg.account(),
+              write,
+              leg.delta()));
+    }
+    if (leg.removesEntry() != 0) {
+      returned.addAll(
+          session.query(
+              Tables::entry,
+              named("DELETE FROM @entries WHERE account = ? AND write_id = ? RETURNING *"),
+              leg.account(),
+              leg.removesEntry()));
+    }
+  }
+
+  List<Row> own(Session session, long write, long account) throws SQLException {
+    return session.query(
+        Tables::account,
+        named("UPDATE @accounts SET owner = ? WHERE account = ? RETURNING *"),
+        write,
+        account);
+  }
+
+  List<Row> read(Session session, long account) throws SQLException {
+    return session.query(
+        Tables::account, named("SELECT * FROM @accounts WHERE account = ?"), account);
+  }
+
+  /** Reads both tables by primary key, or through their other indexes. */
+  List<Row> scan(Session session, boolean byIndex, long millisPerRow) throws SQLException {
+    var rows =
+        new ArrayList<Row>(
+            session.query(
+                row -> {
+                  if (millisPerRow > 0) {
+                    Patience.sleep(millisPerRow);
+                  }
+                  return account(row);
+                },
+                named(
+                    "SELECT * FROM @accounts"
+                        + (byIndex ? " WHERE amount >= -" + Row.GENERATIONS : ""))));
+    rows.addAll(
+        session.query(
+            Tables::entry,
+            named("SELECT * FROM @entries" + (byIndex ? " WHERE write_id >= 0" : ""))));
+    return rows;
+  }
+
+  private static String stamp(String basis, int generation) {
+    return "stamp bigint GENERATED ALWAYS AS (%s * %d + %d) STORED"
+        .formatted(basis, Row.GENERATIONS, generation);
+  }
+
+  private static Row account(ResultSet row) throws SQLException {
+    return new Row.Account(
+        row.getLong("account"),
+        row.getLong("version"),
+        row.getLong("balance"),
+        row.getLong("amount"),
+        row.getString("trail"),
+        row.getLong("owner"),
+        row.getInt("epoch"),
+        row.getLong("stamp"));
+  }
+
+  private static Row entry(ResultSet row) throws SQLException {
+    return new Row.Entry(
+        row.getLong("account"),
+        row.getLong("write_id"),
+        row.getLong("amount"),
+        row.getLong("stamp"));
+  }
+}

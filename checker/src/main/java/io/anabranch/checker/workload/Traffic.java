@@ -1,0 +1,74 @@
+package io.anabranch.checker.workload;
+
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Event.Leg;
+import io.anabranch.checker.history.Event.Outcome;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One production client's mix of single-row writes, transfers and reads. */
+final class Traffic {
+  /** A client deletes its oldest entry once it has this many. */
+  private static final int ENTRIES_KEPT = 50;
+
+  private final Client client;
+  private final LongSupplier accounts;
+  private final RandomGenerator random;
+  private final Deque<EntryKey> entries = new ArrayDeque<>();
+
+  private record EntryKey(long account, long write) {}
+
+  Traffic(Client client, LongSupplier accounts, RandomGenerator random) {
+    this.client = client;
+    this.accounts = accounts;
+    this.random = random;
+  }
+
+  void step() {
+    int choice = random.nextInt(100);
+    if (choice < 50) {
+      client.write(List.of(new Leg(accounts.getAsLong(), 0, amount(), false, 0)), 0);
+    } else if (choice < 75) {
+      transfer(0);
+    } else {
+      client.read(accounts.getAsLong());
+    }
+  }
+
+  /**
+   * Moves money, inserts one entry and deletes another. Locks go in key order, so none deadlocks.
+   */
+  void transfer(long holdMillis) {
+    EntryKey old =
+        entries.size() >= ENTRIES_KEPT
+            ? entries.removeFirst()
+            : new EntryKey(accounts.getAsLong(), 0);
+    long payee =
+        java.util.stream.LongStream.generate(accounts)
+            .filter(account -> account != old.account())
+            .findFirst()
+            .orElseThrow();
+    long sum = random.nextInt(1, 1000);
+    var legs =
+        Stream.of(
+                new Leg(payee, sum, amount(), true, 0),
+                new Leg(old.account(), -sum, amount(), false, old.write()))
+            .sorted(Comparator.comparingLong(Leg::account))
+            .toList();
+    Event.Write write = client.write(legs, holdMillis);
+    if (write.outcome() == Outcome.ACKNOWLEDGED) {
+      entries.addLast(new EntryKey(payee, write.id()));
+    } else if (write.outcome() == Outcome.FAILED && old.write() != 0) {
+      entries.addFirst(old);
+    }
+  }
+
+  private int amount() {
+    return random.nextInt(1_000_000);
+  }
+}
