@@ -28,6 +28,8 @@ SET TIME ZONE 'Asia/Tokyo';
 SELECT timestamptz '2026-01-01 00:00+00';
 ROLLBACK;
 SHOW timezone;
+SET TIME ZONE -3.5;
+SELECT timestamptz '2026-01-01 00:00+00';
 BEGIN;
 SET LOCAL application_name = 'brief';
 SELECT current_setting('application_name');

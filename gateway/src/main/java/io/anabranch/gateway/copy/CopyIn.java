@@ -118,47 +118,49 @@ public final class CopyIn {
       load(records, defaults, execution);
       records.drain();
       return count;
-    } catch (LocatedException | SqlException e) {
-      // The batch under way holds earlier lines, so a failure of its own comes first.
-      awaitSent();
-      throw e;
     }
   }
 
   private void load(RecordReader records, List<Formula> defaults, Execution execution) {
+    for (boolean more = true; more; ) {
+      RowBatch batch = new RowBatch(parsedTarget, execution.shardCount());
+      try {
+        more = fill(batch, records, defaults, execution);
+      } catch (LocatedException e) {
+        // The shards may refuse an earlier line, and the first bad line is the one to report.
+        if (e.error().state() != SqlState.QUERY_CANCELED) {
+          send(batch);
+        }
+        awaitSent();
+        throw e;
+      }
+      send(batch);
+    }
+    awaitSent();
+  }
+
+  /** Returns whether the batch was full before the data ended. */
+  private boolean fill(
+      RowBatch batch, RecordReader records, List<Formula> defaults, Execution execution) {
     int[] defaulted =
         IntStream.range(0, defaults.size())
             .filter(position -> !columns.contains(table.columns().get(position)))
             .toArray();
     Object[] values = new Object[defaults.size()];
     List<Object> row = Arrays.asList(values);
-    RowBatch batch = new RowBatch(parsedTarget, execution.shardCount());
-    for (boolean header = options.header(); next(records); header = false) {
-      execution.checkCancelled();
-      if (header) {
-        continue;
+    try {
+      if (records.line == 0 && options.header() && !records.next()) {
+        return false;
       }
-      try {
+      while (!batch.isFull() && records.next()) {
+        execution.checkCancelled();
         parse(records, values);
         for (int position : defaulted) {
           values[position] = defaults.get(position).evaluate(execution);
         }
         batch.add(row, records.line);
-      } catch (SqlException e) {
-        throw located(e, records.line, "");
       }
-      if (batch.isFull()) {
-        send(batch);
-        batch = new RowBatch(parsedTarget, execution.shardCount());
-      }
-    }
-    send(batch);
-    awaitSent();
-  }
-
-  private boolean next(RecordReader records) {
-    try {
-      return records.next();
+      return batch.isFull();
     } catch (SqlException e) {
       throw located(e, records.line, "");
     }

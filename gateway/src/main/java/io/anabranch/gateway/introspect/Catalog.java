@@ -64,7 +64,7 @@ final class Catalog {
             + "'::regclass)";
       }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
-      return value == null ? null : SqlPrinter.expression(value, relation.table());
+      return value == null ? null : SqlPrinter.assigned(value, relation.table());
     }
 
     boolean isSerial() {

@@ -42,6 +42,10 @@ public final class SystemFunctions {
   private SystemFunctions() {}
 
   public static Optional<SystemFunction> find(String name) {
+    if (!FUNCTIONS.containsKey(name)
+        && name.matches("pg_.*_size|pg_size_pretty|has_.*_privilege|nextval|currval|lastval")) {
+      throw SqlException.unsupported("function " + name);
+    }
     return Optional.ofNullable(FUNCTIONS.get(name));
   }
 
@@ -207,6 +211,7 @@ public final class SystemFunctions {
         _ -> true);
     define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("obj_description shobj_description", TEXT, List.of(BIGINT, TEXT), 1, _ -> null);
+    define("pg_get_function_result pg_get_function_arguments", TEXT, List.of(BIGINT), 1, _ -> null);
     define(
         "col_description pg_get_statisticsobjdef_columns",
         TEXT,

@@ -11,8 +11,10 @@ import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Term;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,17 @@ final class SetFunctions {
       case String function when function.equals("generate_series") && (count == 2 || count == 3) ->
           series(call, name, binder);
       case String function when function.equals("_pg_expandarray") && count == 1 ->
-          expand(call, name, binder);
+          elements(
+              call,
+              name,
+              binder,
+              (element, number) -> ArrayText.format(Arrays.asList(element, number)));
+      case String function
+          when function.equals("unnest")
+              && count == 1
+              && call.arguments().getFirst() instanceof Term.Name ->
+          elements(call, name, binder, (element, _) -> element);
+      case "unnest" -> throw SqlException.unsupported("unnest, outside the system catalogs,");
       case "pg_get_keywords" ->
           new QueryPlan(
               List.of(new ResultColumn("word", Type.TEXT)),
@@ -74,7 +86,7 @@ final class SetFunctions {
                           .sorted()
                           .map(List::<Object>of)
                           .toList()));
-      case "unnest" -> throw SqlException.unsupported("unnest");
+
       default -> {
         if (returnsRows(call)) {
           throw new SqlException(
@@ -165,7 +177,12 @@ final class SetFunctions {
     };
   }
 
-  private static QueryPlan expand(Term.Call call, String name, Binder binder) {
+  /** Plans a row for each element of an array, made from the element and its number. */
+  private static QueryPlan elements(
+      Term.Call call,
+      String name,
+      Binder binder,
+      BiFunction<@Nullable String, Integer, @Nullable Object> value) {
     Formula array = new Formula(binder.bindAs(call.arguments().getFirst(), Type.TEXT, call.name()));
     return new QueryPlan(
         List.of(new ResultColumn(name, Type.TEXT)),
@@ -176,9 +193,8 @@ final class SetFunctions {
                   : List.of();
           return RowSource.of(
               IntStream.range(0, elements.size())
-                  .mapToObj(i ->
-                      List.<Object>of(
-                          ArrayText.format(Arrays.asList(elements.get(i), String.valueOf(i + 1)))))
+                  .mapToObj(
+                      i -> Collections.<Object>singletonList(value.apply(elements.get(i), i + 1)))
                   .toList());
         });
   }

@@ -168,9 +168,20 @@ public enum Setting {
     return (Boolean) TextFormat.parse(Type.BOOLEAN, value, java.time.ZoneOffset.UTC) ? "on" : "off";
   }
 
+  /** A bare number is hours east of UTC, though an offset in a zone's name counts westward. */
   private static String timeZone(String value) {
-    var _ = TimeZones.parse(value);
-    return value;
+    if (value.matches("[+-]?\\d{1,2}(\\.\\d{1,2})?")) {
+      long minutesWest = Math.round(-60 * Double.parseDouble(value));
+      return timeZone(
+          String.format(
+              Locale.ROOT,
+              "UTC%s%02d:%02d",
+              minutesWest < 0 ? "-" : "+",
+              Math.abs(minutesWest) / 60,
+              Math.abs(minutesWest) % 60));
+    }
+    String id = TimeZones.parse(value).getId();
+    return id.equalsIgnoreCase(value) ? id : value.equalsIgnoreCase("UTC") ? "UTC" : value;
   }
 
   private static SqlException invalid(String value, String expected) {
