@@ -93,8 +93,9 @@ final class Anabranch implements CommandContext {
   @Option(names = "--version", versionHelp = true, order = 96, description = "Show the version.")
   boolean version;
 
-  @Override
-  public boolean json() {
+  private @Nullable ClusterConfig config;
+
+@Override public boolean json() {
     return json;
   }
 
@@ -147,8 +148,8 @@ final class Anabranch implements CommandContext {
               + folder()
               + ". Start one with 'anabranch up', or give --dir or --server.");
     }
-    return ClusterConfig.read(file);
-  }
+    if (config == null) { config = ClusterConfig.read(file); }
+return config; }
 
   List<URI> servers() {
     return remote()
@@ -189,9 +190,7 @@ final class Anabranch implements CommandContext {
     if (isRemote()) {
       return null;
     }
-    ClusterConfig config = config();
-    return config.catalogNodes().stream().anyMatch(NodeConfig::needsTls)
-        ? Credentials.trusting(config.credentials().resolve(Credentials.AUTHORITY_FILE))
+    return config().catalogNodes().stream().anyMatch(NodeConfig::needsTls) ? Credentials.trusting(config().credentials().resolve(Credentials.AUTHORITY_FILE))
         : null;
   }
 

@@ -1,4 +1,6 @@
 package io.anabranch.node;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
@@ -24,10 +26,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /** A node's folder, locked against a second process and labelled against use by another node. */
 final class DataFolder implements java.io.Closeable {
-  private static final int FORMAT = 1;
+  private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+private static final int FORMAT = 1;
 
   /** A process that was just killed holds its lock until the kernel has torn it down. */
-  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration LOCK_PATIENCE = Duration.ofSeconds(15);
 
   private record Label(int format, NodeId owner, Topology topology) {}
 
@@ -90,9 +93,7 @@ final class DataFolder implements java.io.Closeable {
             writer.execute(() -> {
               try {
                 DurableFiles.write(
-                    file, Wire.encode(Addresses.class, new Addresses(changed)).array());
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                    file, Wire.encode(Addresses.class, new Addresses(changed)).array()); } catch (IOException e) { LOG.warn("Could not save the new addresses; their nodes will announce them again", e);
               }
             }));
   }

@@ -1,4 +1,5 @@
 package io.anabranch.net.tcp;
+import java.util.Objects;
 
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
@@ -19,7 +20,9 @@ public final class AddressBook {
 
   /** One generation of a node, and its address. */
   public record Entry(String host, int port, int generation) {
-    InetSocketAddress resolve() {
+    public Entry { Objects.checkIndex(port, 1 << 16); }
+
+InetSocketAddress resolve() {
       return new InetSocketAddress(host, port);
     }
   }
