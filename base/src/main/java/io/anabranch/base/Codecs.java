@@ -1,4 +1,7 @@
 package io.anabranch.base;
+import java.lang.reflect.Type;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 import com.google.common.primitives.Primitives;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -80,7 +83,9 @@ final class Codecs {
         }
       };
 
-  private Codecs() {}
+  private static final Set<Class<?>> PREPARED = ConcurrentHashMap.newKeySet();
+
+private Codecs() {}
 
   static Codec of(Class<?> type) {
     return BY_CLASS.get(type);
@@ -101,7 +106,20 @@ final class Codecs {
     return isNullable(type) ? new OrNull(codec) : codec;
   }
 
-  static boolean isNullable(AnnotatedType type) {
+  static void prepare(Type type) {
+  if (type instanceof ParameterizedType generic) {
+    Stream.of(generic.getActualTypeArguments()).forEach(Codecs::prepare);
+  } else if (type instanceof Class<?> plain && PREPARED.add(plain)) {
+    if (of(plain) instanceof RecordCodec record) {
+      record.resolve();
+      Stream.of(plain.getRecordComponents()).forEach(field -> prepare(field.getGenericType()));
+    } else if (plain.isSealed() && !plain.isEnum()) {
+      Stream.of(plain.getPermittedSubclasses()).forEach(Codecs::prepare);
+    }
+  }
+}
+
+static boolean isNullable(AnnotatedType type) {
     return type.isAnnotationPresent(Nullable.class);
   }
 

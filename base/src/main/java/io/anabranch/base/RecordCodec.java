@@ -91,7 +91,9 @@ final class RecordCodec implements Codec {
     }
   }
 
-  private Field[] resolveFields() {
+  void resolve() { var _ = fields.get(); }
+
+private Field[] resolveFields() {
     return Stream.of(type.getRecordComponents()).map(this::field).toArray(Field[]::new);
   }
 

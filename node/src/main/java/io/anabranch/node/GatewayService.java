@@ -12,12 +12,13 @@ import java.util.Optional;
 /** A gateway to production or to the branches. */
 record GatewayService(Gateway gateway) implements Service {
   static Service start(NodeRuntime node) {
-    NodeConfig config = node.config();
+    Preloader.load("model", "protocol", "sql", "gateway");
+NodeConfig config = node.config();
     // So that neither a client's first statement nor a failover waits for a handshake.
     Placement.clusterOf(config, node.topology()).stream()
         .flatMap(List::stream)
         .distinct()
-        .forEach(shardNode -> node.transport().connect(shardNode, Lane.FOREGROUND));
+        .forEach(shardNode -> node.transport().keepConnected(shardNode, Lane.FOREGROUND));
     var settings =
         new Gateway.Settings(
             config.listenAddress(config.clientPort()),

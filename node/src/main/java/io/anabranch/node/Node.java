@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 /** One running process of a cluster, put together from its entry in the cluster file. */
 public final class Node implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final Duration ANNOUNCE_INTERVAL = Duration.ofSeconds(5);
 
   private final NodeConfig config;
   private final Closer parts = Closer.create();
@@ -92,7 +91,8 @@ public final class Node implements java.io.Closeable {
     var runtime =
         new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);
     if (config.generation() > 1) {
-      announce(runtime, chores);
+      // The others' cluster files may still give the old machine's address.
+cluster.nodes().forEach(node -> transport.keepConnected(new NodeId(node.id()), Lane.CONTROL));
     }
     Monitor monitor = parts.register(new Monitor(runtime, this::status));
     service = parts.register(startService(runtime));
@@ -123,14 +123,6 @@ public final class Node implements java.io.Closeable {
     return credentials;
   }
 
-  /** A replacement keeps telling everyone where it is, since their cluster files may be older. */
-  private static void announce(NodeRuntime runtime, Loop loop) {
-    runtime
-        .cluster()
-        .nodes()
-        .forEach(node -> runtime.transport().connect(new NodeId(node.id()), Lane.CONTROL));
-    loop.schedule(ANNOUNCE_INTERVAL, () -> announce(runtime, loop));
-  }
 
   private Health health() {
     long pid = ProcessHandle.current().pid();

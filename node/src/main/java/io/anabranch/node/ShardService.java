@@ -28,7 +28,8 @@ record ShardService(List<ShardServer> servers, Storage storage, Scheduler schedu
   static Service start(NodeRuntime node) throws IOException {
     // By default each start would leave a copy of the library in /tmp whenever it is killed.
     NativeLibraryLoader.getInstance().loadLibrary(node.folder().scratch().toString());
-    Scheduler scheduler = node.scheduler();
+    Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
+Scheduler scheduler = node.scheduler();
     Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
     var starting =
         Placement.shardsOn(node.config(), node.topology()).stream()

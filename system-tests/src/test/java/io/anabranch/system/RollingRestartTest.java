@@ -1,4 +1,8 @@
 package io.anabranch.system;
+import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +55,32 @@ class RollingRestartTest {
       cluster.ok("branch", "wait", "b");
       assertThat(cluster.query("b", "SELECT count(*) FROM t")).containsExactly("" + acknowledged);
     }
+  }
+
+  /** A gateway must close its connections, but it may not leave the outcome of a write in doubt. */
+  @Test void aRestartingGatewayEndsConnectionsOnlyBetweenWrites() throws IOException, SQLException {
+    try (var cluster = TestCluster.start(2, 1)) {
+      cluster.execute(PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)");
+      var acknowledged = new AtomicLong();
+      var writers = IntStream.range(0, WRITERS).mapToObj(writer -> CompletableFuture.runAsync(() -> writeUntilDismissed(cluster, writer * IDS_PER_WRITER, acknowledged), Thread::startVirtualThread)).toList();
+      await().atMost(Duration.ofMinutes(1)).until(() -> acknowledged.get() > 500);
+
+      cluster.ok("restart", "production-gateway");
+
+      writers.forEach(CompletableFuture::join);
+      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t")).containsExactly("" + acknowledged);
+    }
+  }
+
+  private static void writeUntilDismissed(TestCluster cluster, long firstId, AtomicLong acknowledged) {
+    assertThatThrownBy(() -> {
+      try (var connection = cluster.connect(PRODUCTION); var statement = connection.createStatement()) {
+        for (long id = firstId; ; id++) {
+          statement.execute("INSERT INTO t VALUES (" + id + ")");
+          acknowledged.incrementAndGet();
+        }
+      }
+    }).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isIn("57P01", "08006"));
   }
 
   /** Every fourth statement spans shards. Returns the rows acknowledged. */

@@ -39,8 +39,6 @@ import java.util.stream.Stream;
 public final class TcpTransport extends ServingTransport implements AutoCloseable {
   private record Route(NodeId to, Lane lane) {}
 
-  /** Nobody receives it; it only causes a connection. */
-  private record Knock(Lane lane) implements Message {}
 
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
@@ -102,10 +100,8 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     }
   }
 
-  /** Connects ahead of need, which also tells the node where this one listens. */
-  public void connect(NodeId to, Lane lane) {
-    send(to, Topology.NODE_GROUP, new Knock(lane));
-  }
+  /** Connects ahead of need, now and after each loss. That also tells the node where this one is. */
+ public void keepConnected(NodeId to, Lane lane) { link(to, lane).keepConnected(); }
 
   @Override
   public NodeKind kind() {
