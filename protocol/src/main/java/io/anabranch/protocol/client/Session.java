@@ -15,6 +15,7 @@ import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's use of a database. It is for one thread, except {@link #cancel}.
@@ -38,6 +40,7 @@ public final class Session {
   private final ClusterClient cluster;
   private final DatabaseClient database;
   private final Cancellation cancellation;
+  private @Nullable Duration lockTimeout;
   private SortedMap<Integer, Long> lastCommit = Collections.emptySortedMap();
 
   Session(ClusterClient cluster, DatabaseClient database) {
@@ -71,6 +74,11 @@ public final class Session {
   /** Fails the running statement with 57014, and later ones until {@link #clearCancel}. */
   public void cancel() {
     cancellation.request();
+  }
+
+  /** Makes a statement that waits this long for one lock fail with 55P03. Zero sets no limit. */
+  public void lockTimeout(Duration limit) {
+    lockTimeout = limit.isZero() ? null : limit;
   }
 
   public void clearCancel() {
@@ -176,7 +184,8 @@ public final class Session {
   }
 
   Statement statement(Plan plan, Arguments arguments) {
-    return new Statement(database.id(), plan.schemaVersion(), plan.encoded(), arguments);
+    return new Statement(
+        database.id(), plan.schemaVersion(), plan.encoded(), arguments, lockTimeout);
   }
 
   void committed(SortedMap<Integer, Long> positions) {

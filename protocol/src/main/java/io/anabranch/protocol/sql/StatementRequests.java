@@ -8,6 +8,7 @@ import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** What gateways send to shard leaders to run statements. Every request may be repeated. */
 public final class StatementRequests {
@@ -28,9 +29,17 @@ public final class StatementRequests {
    */
   public record Step(TransactionId transaction, long token, int number, int keepThrough) {}
 
-  /** An encoded {@link Plan} and its arguments. */
+  /**
+   * An encoded {@link Plan} and its arguments.
+   *
+   * @param lockTimeout the longest wait for any one lock, or null for no limit
+   */
   public record Statement(
-      DatabaseId database, long schemaVersion, Bytes plan, Arguments arguments) {}
+      DatabaseId database,
+      long schemaVersion,
+      Bytes plan,
+      Arguments arguments,
+      @Nullable Duration lockTimeout) {}
 
   /**
    * What a gateway has seen, which it passes on with each write.

@@ -1,6 +1,9 @@
 package io.anabranch.shard.leader;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -32,6 +35,7 @@ final class RunningStatement {
   private final long firstVersion;
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private @Nullable RowWork work;
+  private Loop.@Nullable Timer lockTimer;
   private @Nullable BackgroundScan scan;
   private List<Bytes> items = List.of();
   private int next;
@@ -182,7 +186,7 @@ final class RunningStatement {
       }
     } catch (LockTable.Busy busy) {
       if (!rows.skipsLockedRows()) {
-        transactions.locks().await(transaction, busy.key, () -> guarded(this::workOnItems));
+        awaitLock(busy.key, this::workOnItems);
         return false;
       }
     }
@@ -196,11 +200,42 @@ final class RunningStatement {
       if (transactions.locks().tryAcquire(transaction, lock, transaction.step)) {
         acquired++;
       } else if (waits) {
-        transactions.locks().await(transaction, lock, () -> guarded(() -> lockAdvisory(true)));
+        awaitLock(lock, () -> lockAdvisory(true));
         return;
       }
     }
     finish(new Reply.Page(List.of(), acquired, List.of(), false, false));
+  }
+
+  private void awaitLock(LockKey key, Runnable then) {
+    transactions
+        .locks()
+        .await(
+            transaction,
+            key,
+            () -> {
+              cancelLockTimer();
+              guarded(then);
+            });
+    if (statement.lockTimeout() != null) {
+      lockTimer =
+          term.schedule(
+              statement.lockTimeout(),
+              () ->
+                  stop(
+                      Reply.Failed.of(
+                          new SqlException(
+                              SqlState.LOCK_NOT_AVAILABLE,
+                              "canceling statement due to lock timeout"),
+                          failingRow)));
+    }
+  }
+
+  private void cancelLockTimer() {
+    if (lockTimer != null) {
+      lockTimer.cancel();
+      lockTimer = null;
+    }
   }
 
   private <T> void after(CompletableFuture<T> awaited, Consumer<T> then) {
@@ -225,6 +260,7 @@ final class RunningStatement {
 
   private void finish(Reply result) {
     transaction.statement = null;
+    cancelLockTimer();
     if (scan != null) {
       scan.close();
     }

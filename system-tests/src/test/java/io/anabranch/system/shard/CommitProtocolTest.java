@@ -13,6 +13,7 @@ import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.raft.RaftStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -187,6 +188,17 @@ class CommitProtocolTest extends ShardsTest {
     assertThat(stateOf(waiter::join)).isEqualTo(SqlState.QUERY_CANCELED);
     holder.commit();
     assertThat(t.get(0, 1).rows(shards.session())).containsExactly("1|10");
+  }
+
+  @Test
+  void aLockTimeoutEndsALockWait() {
+    Transaction holder = shards.session().begin();
+    t.lock(0, 1).count(holder);
+    session.lockTimeout(Duration.ofMillis(50));
+
+    assertThat(stateOf(() -> t.delete(0, 1).count(session))).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    holder.rollback();
+    assertThat(t.delete(0, 1).count(session)).isOne();
   }
 
   @Test

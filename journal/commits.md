@@ -1,0 +1,58 @@
+# Commits: applied once, on all shards or none
+
+## Retries
+
+A gateway whose shard goes silent cannot tell a lost request from a lost answer. Answering `40003`
+would be honest, but every failover would then reach clients. So the gateway sends the request
+again, and the shard makes that safe.
+
+| option | why not |
+| --- | --- |
+| A record for each commit, expired by age | At 750 writes/s and ten minutes, 450,000 records a shard. |
+| A record for each connection | Grows with short connections. |
+| **A record for each slot** | Chosen. A gateway reuses slots, so records follow its concurrency. |
+
+The record holds the reply, so a repeated `UPDATE ... RETURNING` gives the first result. Two cases
+need more than that:
+
+- **The retry fails, and the original arrives later.** The client has been told "not committed", and
+  the late copy would commit. So when a request is marked as a repeat, even an error is logged as
+  the slot's outcome.
+- **The record has expired.** Expiry goes by the wall clock, which safety must not depend on. Each
+  request carries a log index from before its first copy. If the shard has forgotten anything newer
+  than that index, it refuses rather than guess.
+
+Inside a transaction, each request has a step number and says which earlier steps to keep. The shard
+undoes the rest first. Retries, statement rollback and savepoints are that one rule, and a lost
+"undo" message is harmless.
+
+## Across shards
+
+One participant decides, and its commit entry is the decision record. It also drives the other
+shards, so the gateway sends one request, and a dead gateway can leave nothing prepared.
+
+The plan was for an orphaned participant to write ABORT to the decision record. That record turned
+out to be unnecessary. A transaction can be decided only from one leader's memory, under a token that
+is never issued again. If a confirmed leader has it neither in memory nor in its log, it can never
+commit, so the participant just asks.
+
+Reads wait for a prepared transaction that wrote what they read. Without that wait each key would
+still be linearizable, but a client could see a transfer on one shard and then miss it on the next.
+
+## Planned changes of leader
+
+Open transactions live in the leader's memory, so a rolling restart lost them. The leader now holds
+new transactions and gives open ones 50 ms before it hands over.
+
+| restart of all three replicas, under `pgbench -c 8` with two updates in a transaction | failed |
+| --- | --- |
+| hand over at once | 16 of 49,589 |
+| drain first | 0 of 53,959 |
+
+One run each, on one shard. A transaction that stays open longer still gets `40001`.
+
+## What went wrong
+
+The router first gave each try the call's whole patience, and left a leader only for a newer one.
+A test that dropped one message between two healthy leaders kept a transaction prepared for 20
+seconds, and its client got `40003`. A try now times out after 2 seconds, doubling each time.

@@ -1,0 +1,35 @@
+# Hot rows: passing a lock on before its commit is applied
+
+## The problem
+
+The load is skewed. If a row's lock is held until its commit has been synced on a majority and
+applied, that row takes one write per Raft round, however fast the rest of the shard is. At a 2 ms
+round that is 500 writes/s, and its queue sets the p99 well before that.
+
+## Options
+
+| option | writes/s to one row, three runs of 6 s |
+| --- | --- |
+| Hold the lock until the commit is applied | 261, 493, 758 |
+| Pass it on when the commit is proposed | 3,936, 7,886, 7,387 |
+
+One shard of three replicas on loopback, `pgbench -M prepared -c 16` running
+`UPDATE hot SET v = v + 1 WHERE id = 1`, from a cold start, on 32 cores shared with other work (load
+average about 60). The ratio means more than the figures.
+
+We pass the lock on. The next writer reads the proposed value from `UnappliedRows`. It needs no
+undo, because the log is ordered: if a commit is lost, every later proposal of that term is too.
+
+## What it took to be safe
+
+- **No exception to that order.** The Raft API first allowed one proposal to be refused for overload
+  while later ones went through. A write could then have committed on top of a value that never
+  existed. Raft now refuses nothing for load, and the shard holds commits back before it proposes.
+- **Plain reads never see proposed rows.** A statement that did see one, and logs nothing itself
+  (`FOR UPDATE`, a duplicate key, no match), answers only once the log has been applied that far.
+- **Only written rows are passed on.** A row that was merely locked may guard other rows. Its next
+  holder would read those with a plain `SELECT`, and find them old.
+- **Unique values stay locked until applied**, since the check for a duplicate reads the index.
+
+Commits of more than 64 rows keep their locks to the end, which spares a load a second map of all
+its rows.
