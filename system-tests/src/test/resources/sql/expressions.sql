@@ -31,7 +31,7 @@ SELECT coalesce(NULL, 2, 1 / 1), nullif(1, 1), nullif('a', 'b'), greatest(1, NUL
 SELECT 'abc' LIKE 'a%', 'abc' NOT LIKE '_b_', 'ABC' ILIKE 'a%', 'a%' LIKE 'a#%' ESCAPE '#', 'a\b' LIKE 'a\b' ESCAPE ''
 SELECT 'abc' ~ '^a.c$', 'ABC' ~* 'b', 'abc' !~ 'x', regexp_replace('a-b-c', '-(.)', '\1', 'g')
 SELECT substring('hello' FROM 2 FOR 3), substring('hello' FROM 2), substring('hello' FOR 2), substring('hello', 2, 2), substring('hello' FROM 'l+')
-SELECT position('l' IN 'hello'), overlay('hello', 'XY', 2, 3)
+SELECT position('l' IN 'hello')
 SELECT trim('  a '), trim(BOTH 'x' FROM 'xax'), trim(LEADING FROM ' a '), trim(TRAILING 'x' FROM 'xax')
 SELECT upper('é'), length('é😀'), left('hello', -1), lpad('7', 3, '0'), split_part('a,b', ',', 2), md5('a'), concat('a', 1, NULL, true)
 SELECT format('%s is %L, %1$s 100%%', 'a', 'it''s'), concat_ws('-', 1, NULL, 'b'), 'a'::char(3) || 'b', 'B' < 'a'

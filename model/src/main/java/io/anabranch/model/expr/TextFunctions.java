@@ -125,10 +125,7 @@ final class TextFunctions {
     library
         .define("translate", TEXT, TEXT, TEXT, TEXT)
         .as(a -> translate(a.text(0), a.text(1), a.text(2)));
-    library
-        .define("overlay", TEXT, TEXT, TEXT, INTEGER)
-        .as(a -> overlay(a, Texts.length(a.text(1))));
-    library.define("overlay", TEXT, TEXT, TEXT, INTEGER, INTEGER).as(a -> overlay(a, a.integer(3)));
+
     library.define("lpad", TEXT, TEXT, INTEGER).as(a -> pad(a, " ", true));
     library.define("rpad", TEXT, TEXT, INTEGER).as(a -> pad(a, " ", false));
     library.define("lpad", TEXT, TEXT, INTEGER, TEXT).as(a -> pad(a, a.text(2), true));
@@ -186,23 +183,9 @@ final class TextFunctions {
   /** Returns the offset at which substring(value, start, length) ends. */
   static long substringEnd(Arguments a) {
     if (a.integer(2) < 0) {
-      throw negativeLength();
+      throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
     }
     return a.integer(1) - 1 + a.integer(2);
-  }
-
-  private static SqlException negativeLength() {
-    return new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
-  }
-
-  private static String overlay(Arguments a, long length) {
-    if (a.integer(2) < 1) {
-      throw negativeLength();
-    }
-    return checked(
-        slice(a.text(0), 0, a.integer(2) - 1)
-            + a.text(1)
-            + slice(a.text(0), a.integer(2) - 1 + length, Long.MAX_VALUE));
   }
 
   private static String splitPart(String text, String delimiter, long position) {
