@@ -24,6 +24,10 @@ public final class Findings {
     }
   }
 
+  public int count(Rule rule) {
+    return counts.getOrDefault(rule, 0);
+  }
+
   public Set<Rule> broken() {
     return Set.copyOf(counts.keySet());
   }

@@ -1,7 +1,6 @@
 package io.anabranch.checker.faults;
 
 import java.io.IOException;
-import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,7 +18,7 @@ final class Network {
   private final List<List<String>> rules = new ArrayList<>();
 
   Network() throws IOException {
-    if (NetworkInterface.networkInterfaces().anyMatch(device -> !device.getName().equals("lo"))) {
+    if (!Files.readString(Path.of("/proc/net/route")).lines().skip(1).toList().isEmpty()) {
       throw new IllegalStateException(
           "run in new network and mount namespaces, as scripts/faults does");
     }

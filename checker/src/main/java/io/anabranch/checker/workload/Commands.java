@@ -49,6 +49,12 @@ public final class Commands {
   }
 
   public URI url(String database) {
-    return URI.create(insist("url", database).get("url").asText());
+    String url = insist("url", database).get("url").asText();
+    return URI.create(
+        url
+            + (url.contains("?") ? "&" : "?")
+            + "sslrootcert="
+            + java.net.URLEncoder.encode(
+                tool.authority().toString(), java.nio.charset.StandardCharsets.UTF_8));
   }
 }

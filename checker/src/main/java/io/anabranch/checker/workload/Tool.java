@@ -39,6 +39,11 @@ public final class Tool {
     return launcher;
   }
 
+  /** Returns the certificate that the servers are checked against. */
+  Path authority() {
+    return folder.resolve("credentials/ca.pem");
+  }
+
   public Answer run(String... arguments) {
     var command =
         new ArrayList<>(List.of(launcher.toString(), "--dir", folder.toString(), "--json"));
