@@ -2,25 +2,14 @@ package io.anabranch.system.edits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.Translator;
-import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.TableId;
-import io.anabranch.model.type.TextFormat;
 import io.anabranch.sql.print.SqlPrinter;
 import java.sql.SQLException;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -135,11 +124,11 @@ class EditsMatchPostgresTest {
   void agreesOnRandomEdits(int seed) {
     RandomSql random = new RandomSql(seed);
     TrackedSchema base = createBase(random, "tried");
-    Map<TableId, List<Bytes>> rows = storedRows(base.schema());
+    StoredRows rows = StoredRows.read(oracle.session(), base.schema());
     TrackedSchema ours = base.fork();
     for (int step = 0; step < 25; step++) {
       editBoth(random, ours, rows);
-      assertSameRows(ours.schema(), translate(ours.change(), rows));
+      assertSameRows(ours.schema(), rows.after(ours.change()));
     }
     assertSameSchema(ours.schema(), "tried");
   }
@@ -150,7 +139,7 @@ class EditsMatchPostgresTest {
     RandomSql random = new RandomSql(seed);
     TrackedSchema base = createBase(random, "production");
     List<String> setUp = List.copyOf(history);
-    Map<TableId, List<Bytes>> rows = storedRows(base.schema());
+    StoredRows rows = StoredRows.read(oracle.session(), base.schema());
     TrackedSchema production = base.fork();
     for (int step = random.below(6); step > 0; step--) {
       editBoth(random, production, rows);
@@ -171,10 +160,7 @@ class EditsMatchPostgresTest {
   }
 
   private void assertScriptAgrees(
-      MergeResult result,
-      TrackedSchema production,
-      TrackedSchema branch,
-      Map<TableId, List<Bytes>> baseRows) {
+      MergeResult result, TrackedSchema production, TrackedSchema branch, StoredRows baseRows) {
     history.add("-- the merge");
     result.changes().forEach(change -> history.add(change.sql()));
     Schema merged = result.forProduction().applyTo(production.schema());
@@ -187,12 +173,12 @@ class EditsMatchPostgresTest {
         .isEqualTo(Session.SUCCESS);
     oracle.fresh("replayed").execute(SqlPrinter.schema(replayed.schema()));
     assertSameSchema(merged, "replayed");
-    Map<TableId, List<Bytes>> rows = translate(production.change(), baseRows);
+    StoredRows rows = baseRows.after(production.change());
     // A clean merge speaks of schemas only, so a row may still fail to convert.
-    if (stateOf(() -> translate(result.forProduction(), rows)).equals(Session.SUCCESS)) {
-      assertThat(text(replayed.schema(), translate(replayed.change(), rows)))
+    if (stateOf(() -> rows.after(result.forProduction())).equals(Session.SUCCESS)) {
+      assertThat(rows.after(replayed.change()).text(replayed.schema()))
           .as(this::story)
-          .isEqualTo(text(merged, translate(result.forProduction(), rows)));
+          .isEqualTo(rows.after(result.forProduction()).text(merged));
     }
   }
 
@@ -209,14 +195,14 @@ class EditsMatchPostgresTest {
     return base;
   }
 
-  private void editBoth(RandomSql random, TrackedSchema ours, Map<TableId, List<Bytes>> baseRows) {
+  private void editBoth(RandomSql random, TrackedSchema ours, StoredRows baseRows) {
     String sql = random.edit(ours.schema());
     if (ours.departsFromPostgres(sql)) {
       return;
     }
     history.add(sql);
     String expected = oracle.attempt(sql);
-    String state = stateOf(() -> translate(ours.plan(sql), translate(ours.change(), baseRows)));
+    String state = stateOf(() -> baseRows.after(ours.change()).after(ours.plan(sql)));
     // Constraints are checked by the shards, of which there are none here.
     if (!expected.startsWith("23") && !RandomSql.mayFailEitherWay(sql, state, expected)) {
       assertThat(state).as(this::story).isEqualTo(expected);
@@ -235,72 +221,10 @@ class EditsMatchPostgresTest {
     assertThat(oracle.outline()).as(this::story).containsExactlyInAnyOrderElementsOf(expected);
   }
 
-  private void assertSameRows(Schema schema, Map<TableId, List<Bytes>> rows) {
-    text(schema, rows)
+  private void assertSameRows(Schema schema, StoredRows rows) {
+    rows.text(schema)
         .forEach((table, ours) ->
             assertThat(ours).as(this::story).isEqualTo(oracle.session().rows(table)));
-  }
-
-  private static Map<TableId, List<Bytes>> storedRows(Schema schema) {
-    return schema.tables().stream()
-        .collect(
-            Collectors.toMap(
-                Table::id,
-                table ->
-                    oracle.session().rows(table.name()).stream()
-                        .map(row -> {
-                          List<String> fields = List.of(row.split("\\|", -1));
-                          return new RowCodec(table.layout())
-                              .encode(
-                                  IntStream.range(0, fields.size())
-                                      .mapToObj(i ->
-                                          fields.get(i).equals("null")
-                                              ? null
-                                              : TextFormat.parse(
-                                                  table.columns().get(i).type(),
-                                                  fields.get(i),
-                                                  ZoneOffset.UTC))
-                                      .toList());
-                        })
-                        .toList()));
-  }
-
-  private static Map<TableId, List<Bytes>> translate(
-      SchemaChange change, Map<TableId, List<Bytes>> rows) {
-    Map<TableId, List<Bytes>> result = new HashMap<>(rows);
-    for (TableChange table : change.tables()) {
-      if (table instanceof TableChange.Altered altered) {
-        result.computeIfPresent(
-            table.id(),
-            (_, old) ->
-                old.stream()
-                    .map(row -> new Translator(altered.rows()).translate(row).row())
-                    .toList());
-      }
-    }
-    return result;
-  }
-
-  private static Map<String, List<String>> text(Schema schema, Map<TableId, List<Bytes>> rows) {
-    return schema.tables().stream()
-        .collect(
-            Collectors.toMap(
-                Table::name,
-                table ->
-                    rows.getOrDefault(table.id(), List.of()).stream()
-                        .map(new RowCodec(table.layout())::decode)
-                        .map(values ->
-                            IntStream.range(0, values.size())
-                                .mapToObj(i ->
-                                    values.get(i) == null
-                                        ? "null"
-                                        : TextFormat.format(
-                                            table.columns().get(i).type(),
-                                            values.get(i),
-                                            ZoneOffset.UTC))
-                                .collect(Collectors.joining("|")))
-                        .sorted()
-                        .toList()));
   }
 
   private static String stateOf(Runnable step) {

@@ -226,7 +226,10 @@ final class RandomSql {
   record RowWrite(int id, String sql) {}
 
   RowWrite insert(Table table) {
-    int id = ++lastRowId;
+    return insert(table, ++lastRowId);
+  }
+
+  private RowWrite insert(Table table, int id) {
     List<Column> columns = writable(table);
     return new RowWrite(
         id,
@@ -251,11 +254,26 @@ final class RandomSql {
     if (kind < 3 || writable(table).isEmpty()) {
       return insert(table);
     }
+    return update(table, id);
+  }
+
+  private RowWrite update(Table table, int id) {
     Column column = oneOf(writable(table));
     return new RowWrite(
         id,
         "UPDATE %s SET %s = %s%s"
             .formatted(table.name(), name(column), valueOrNull(column), whereRow(table, id)));
+  }
+
+  /** Returns a write to one row, whether or not it exists. */
+  String write(Table table, int id, boolean mayInsert) {
+    int kind = below(6);
+    if (kind < 2 && mayInsert) {
+      return insert(table, id).sql();
+    }
+    return kind == 2 || writable(table).isEmpty()
+        ? "DELETE FROM " + table.name() + whereRow(table, id)
+        : update(table, id).sql();
   }
 
   static String whereRow(Table table, int id) {

@@ -38,6 +38,26 @@ final class Session implements AutoCloseable {
 
   /** Returns the rows in the order sent, each as its values with | between them. */
   List<String> query(String sql) {
+    try {
+      return fetch(sql);
+    } catch (SQLException e) {
+      throw new AssertionError(sql + " gave " + e.getSQLState(), e);
+    }
+  }
+
+  /** Returns no rows if the statement meets a bad value or breaks a constraint. */
+  List<String> attemptQuery(String sql) {
+    try {
+      return fetch(sql);
+    } catch (SQLException e) {
+      if (e.getSQLState().matches("2[23]...")) {
+        return List.of();
+      }
+      throw new AssertionError(sql + " gave " + e.getSQLState(), e);
+    }
+  }
+
+  private List<String> fetch(String sql) throws SQLException {
     try (var statement = connection.createStatement();
         var result = statement.executeQuery(sql)) {
       List<String> rows = new ArrayList<>();
@@ -49,8 +69,6 @@ final class Session implements AutoCloseable {
         rows.add(String.join("|", values));
       }
       return rows;
-    } catch (SQLException e) {
-      throw new AssertionError(sql + " gave " + e.getSQLState(), e);
     }
   }
 

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** A schema that follows the statements that a test runs, and their net change since it began. */
 final class TrackedSchema {
   private final EditContext context;
-  private Schema schema;
+  private volatile Schema schema;
   private SchemaChange change = SchemaChange.NONE;
 
   TrackedSchema() {

@@ -1,0 +1,367 @@
+package io.anabranch.system.edits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.anabranch.base.Bytes;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What PostgreSQL cannot model: a branch's life while production is written without pause and
+ * without regard for it. Misfits come and go, other merges pile up, and own rows go through
+ * rebases. The translator, which other tests compare with PostgreSQL, says what each row should be.
+ */
+class RandomMisfitsTest {
+  private static final String BRANCH = "work";
+  private static final int STEPS = 40;
+  private static final int PRODUCTION_IDS = 9;
+
+  private final List<String> story = new ArrayList<>();
+
+  /** The production rows that the branch has changed or deleted, as table and id. */
+  private final Set<List<Object>> hidden = new HashSet<>();
+
+  private StoredRows own = new StoredRows(new HashMap<>());
+  private TestCluster cluster;
+  private RandomSql random;
+  private Session production;
+  private Session branch;
+  private CarelessWriter writer;
+  private Schema base;
+  private volatile TrackedSchema productionSchema = new TrackedSchema();
+  private TrackedSchema branchSchema;
+  private BranchView live;
+  private BranchView paused;
+  private BranchView held;
+
+  static IntStream seeds() {
+    return RandomBranchesTest.seeds();
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = TestCluster.start(2, Integer.getInteger("anabranch.replicas", 1));
+    production = new Session(cluster.connect(TestCluster.PRODUCTION));
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void showsAndListsEveryRowRightly(int seed) throws Exception {
+    random = new RandomSql(seed);
+    for (String name : List.of("t1", "t2")) {
+      String sql = note("production", random.createTable(name));
+      production.execute(sql);
+      productionSchema.apply(sql);
+    }
+    command("branch", "create", BRANCH);
+    branch = new Session(cluster.connect(BRANCH));
+    anchorAt(SchemaChange.NONE);
+    try (var writing =
+        new CarelessWriter(
+            cluster.connect(TestCluster.PRODUCTION),
+            new RandomSql(-seed),
+            () -> productionSchema.schema(),
+            PRODUCTION_IDS)) {
+      writer = writing;
+      for (int step = 0; step < STEPS; step++) {
+        step();
+        if (step % 2 == 1) {
+          writer.whileStill(this::check);
+        }
+      }
+    }
+  }
+
+  private void step() throws SQLException {
+    switch (random.below(14)) {
+      case 0, 1, 2, 3, 4 -> IntStream.range(0, 3).forEach(_ -> edit());
+      case 5, 6, 7 -> IntStream.range(0, 3).forEach(_ -> writeOnBranch());
+      case 8 -> {
+        if (paused == null && held == null) {
+          writer.whileStill(this::pause);
+        } else {
+          resume();
+        }
+      }
+      case 9, 10 -> mergeAnother();
+      case 11 -> rebase();
+      case 12 -> writer.whileStill(this::mergeBranch);
+      default -> {
+        if (random.below(3) == 0) {
+          reset();
+        }
+      }
+    }
+  }
+
+  private void edit() {
+    String sql = random.edit(branchSchema.schema());
+    if (attempt(branch, "branch", sql)) {
+      SchemaChange change = branchSchema.plan(sql);
+      branchSchema.apply(change);
+      own = own.after(change);
+      Stream.of(live, paused, held)
+          .filter(Objects::nonNull)
+          .forEach(view -> view.followBranch(change));
+    }
+  }
+
+  private void writeOnBranch() {
+    Table table = random.oneOf(branchSchema.schema().tables());
+    // Rows that the branch inserts have ids that production never uses.
+    int id = 1 + random.below(PRODUCTION_IDS + 4);
+    String sql = random.write(table, id, id > PRODUCTION_IDS);
+    for (String row : branch.attemptQuery(note("branch", sql + " RETURNING *"))) {
+      hidden.add(List.of(table.id(), (long) id));
+      Stream<Bytes> others =
+          own.of(table.id()).stream().filter(each -> StoredRows.id(table.layout(), each) != id);
+      own.byTable()
+          .put(
+              table.id(),
+              Stream.concat(
+                      others,
+                      sql.startsWith("DELETE")
+                          ? Stream.empty()
+                          : Stream.of(StoredRows.parse(table, note("gives", row))))
+                  .toList());
+    }
+  }
+
+  private void pause() {
+    command("branch", "pause", BRANCH);
+    live.read(production);
+    paused = live.frozen();
+  }
+
+  private void resume() {
+    if (paused != null) {
+      command("branch", "resume", BRANCH);
+      paused = null;
+    }
+  }
+
+  private void reset() {
+    command("branch", "reset", BRANCH);
+    own = new StoredRows(new HashMap<>());
+    hidden.clear();
+  }
+
+  private void mergeAnother() throws SQLException {
+    command("branch", "create", "other");
+    TrackedSchema other = productionSchema.fork();
+    try (var session = new Session(cluster.connect("other"))) {
+      for (int edits = 1 + random.below(3); edits > 0; edits--) {
+        String sql = random.edit(other.schema());
+        if (attempt(session, "other", sql)) {
+          other.apply(sql);
+        }
+      }
+    }
+    Runnable merge =
+        () -> {
+          BranchView before = live.frozen();
+          before.read(production);
+          if (merge("other")) {
+            productionSchema.apply(other.change());
+            if (!live.followProduction(other.change()) && held == null) {
+              held = before;
+            }
+          }
+        };
+    if (canMerge("other", other.schema())) {
+      if (live.frozen().followProduction(other.change())) {
+        merge.run();
+      } else {
+        writer.whileStill(merge);
+      }
+    }
+    command("branch", "drop", "other");
+  }
+
+  /**
+   * The model follows a production row by its id, which it cannot do if a column that is written
+   * joins the key.
+   */
+  private boolean canMerge(String name, Schema schema) {
+    return schema.tables().stream().allMatch(table -> table.primaryKey().columns().size() == 2)
+        && !cluster.run("diff", name).json().get("changes").isEmpty();
+  }
+
+  private boolean merge(String name) {
+    command("merge", "request", name);
+    command("merge", "approve", name);
+    boolean merged = mayBeRefused("merge", "apply", name);
+    if (!merged) {
+      command("merge", "cancel", name);
+    }
+    return merged;
+  }
+
+  private void mergeBranch() {
+    resume();
+    if (!canMerge(BRANCH, branchSchema.schema())) {
+      return;
+    }
+    MergeResult result = diff();
+    StoredRows rows = StoredRows.read(production, productionSchema.schema());
+    boolean fits =
+        result.forProduction().tables().stream()
+            .allMatch(change ->
+                !(change instanceof TableChange.Altered altered)
+                    || Fit.of(rows.of(change.id()), altered.rows(), altered.after()).isPerfect());
+    assertThat(merge(BRANCH)).as(this::story).isEqualTo(fits);
+    if (!fits) {
+      return;
+    }
+    productionSchema.apply(result.forProduction());
+    if (!cluster
+        .ok("schema", BRANCH)
+        .get("sql")
+        .equals(cluster.ok("schema", TestCluster.PRODUCTION).get("sql"))) {
+      reset();
+      command("branch", "rebase", BRANCH);
+    }
+    carryOwnRows(result.forBranch());
+    anchorAt(SchemaChange.NONE);
+  }
+
+  private void rebase() {
+    resume();
+    MergeResult result = diff();
+    if (mayBeRefused("branch", "rebase", BRANCH)) {
+      assertThat(result.conflicts()).as(this::story).isEmpty();
+      carryOwnRows(result.forBranch());
+      anchorAt(result.forProduction());
+    }
+  }
+
+  private void carryOwnRows(SchemaChange change) {
+    own = own.after(change);
+    for (TableChange table : change.tables()) {
+      if (table instanceof TableChange.Altered altered) {
+        LongStream.rangeClosed(1, PRODUCTION_IDS)
+            .filter(id -> hidden.remove(List.of(table.id(), id)))
+            .forEach(id -> hidden.add(List.of(altered.after().id(), id)));
+      }
+    }
+  }
+
+  private MergeResult diff() {
+    return ThreeWayMerge.merge(base, productionSchema.change(), branchSchema.change());
+  }
+
+  private void anchorAt(SchemaChange edits) {
+    productionSchema = productionSchema.fork();
+    base = productionSchema.schema();
+    branchSchema = productionSchema.fork();
+    branchSchema.apply(edits);
+    live = new BranchView(base);
+    live.followBranch(edits);
+    held = null;
+  }
+
+  private void check() {
+    if (paused == null) {
+      assertThat(mayBeRefused("branch", "wait", BRANCH)).as(this::story).isEqualTo(held == null);
+    }
+    live.read(production);
+    BranchView view = paused != null ? paused : held != null ? held : live;
+    JsonNode listed = command("branch", "misfits", BRANCH).get("misfits");
+    for (Table table : branchSchema.schema().tables()) {
+      Fit fit = view.fit(table);
+      List<Bytes> rows =
+          Stream.concat(
+                  own.of(table.id()).stream(),
+                  fit.shown().entrySet().stream()
+                      .filter(row -> !hidden.contains(List.of(table.id(), row.getKey())))
+                      .map(Map.Entry::getValue))
+              .toList();
+      assertThat(branch.rows(table.name()))
+          .as(() -> story() + "\nrows of " + table.name())
+          .isEqualTo(StoredRows.text(table, rows));
+      view.source(table)
+          .filter(_ -> !view.hasLostColumns(table))
+          .ifPresent(source -> {
+            Set<Long> ids =
+                listed
+                    .valueStream()
+                    .filter(misfit -> misfit.get("table").asText().equals(table.name()))
+                    .map(misfit -> misfit.get("key").path(source.columns().get(1).name()).asLong())
+                    .collect(Collectors.toSet());
+            assertThat(fit.isListedBy(ids))
+                .as(() ->
+                    story()
+                        + "\n"
+                        + table.name()
+                        + " has "
+                        + fit.misfits()
+                        + fit.collisions()
+                        + " but lists "
+                        + listed)
+                .isTrue();
+          });
+    }
+    note("misfits", String.valueOf(listed.size()));
+    command("branch", "verify", BRANCH);
+  }
+
+  private boolean attempt(Session session, String database, String sql) {
+    String state = session.attempt(sql);
+    note(database, sql + " -- " + state);
+    assertThat(state).as(this::story).matches("(00|0A|2[23B]|42|55)...");
+    return state.equals(Session.SUCCESS);
+  }
+
+  private boolean mayBeRefused(String... arguments) {
+    var outcome = cluster.run(arguments);
+    note(
+        "$",
+        String.join(" ", arguments)
+            + (outcome.exitCode() == 0 ? "" : " -> " + outcome.output().strip()));
+    assertThat(outcome.exitCode()).as(this::story).isIn(0, 3);
+    return outcome.exitCode() == 0;
+  }
+
+  private JsonNode command(String... arguments) {
+    note("$", String.join(" ", arguments));
+    var outcome = cluster.run(arguments);
+    assertThat(outcome.exitCode()).as(() -> story() + "\n" + outcome).isZero();
+    return outcome.json();
+  }
+
+  private String note(String who, String what) {
+    story.add(who + " " + what);
+    return what;
+  }
+
+  private String story() {
+    return String.join("\n", story);
+  }
+}
