@@ -1,6 +1,4 @@
 package io.anabranch.node;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
@@ -13,7 +11,6 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.AddressBook;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,11 +20,13 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's folder, locked against a second process and labelled against use by another node. */
 final class DataFolder implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-private static final int FORMAT = 1;
+  private static final int FORMAT = 1;
 
   /** A process that was just killed holds its lock until the kernel has torn it down. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(15);
@@ -93,7 +92,10 @@ private static final int FORMAT = 1;
             writer.execute(() -> {
               try {
                 DurableFiles.write(
-                    file, Wire.encode(Addresses.class, new Addresses(changed)).array()); } catch (IOException e) { LOG.warn("Could not save the new addresses; their nodes will announce them again", e);
+                    file, Wire.encode(Addresses.class, new Addresses(changed)).array());
+              } catch (IOException e) {
+                LOG.warn(
+                    "Could not save the new addresses; their nodes will announce them again", e);
               }
             }));
   }

@@ -13,7 +13,7 @@ import java.util.Optional;
 record GatewayService(Gateway gateway) implements Service {
   static Service start(NodeRuntime node) {
     Preloader.load("model", "protocol", "sql", "gateway");
-NodeConfig config = node.config();
+    NodeConfig config = node.config();
     // So that neither a client's first statement nor a failover waits for a handshake.
     Placement.clusterOf(config, node.topology()).stream()
         .flatMap(List::stream)

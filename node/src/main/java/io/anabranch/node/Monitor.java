@@ -1,7 +1,4 @@
 package io.anabranch.node;
-import java.util.Map;
-import io.anabranch.raft.RaftGroup;
-import io.anabranch.raft.RaftStatus;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -9,6 +6,8 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Json;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -24,6 +23,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -70,18 +70,23 @@ final class Monitor implements java.io.Closeable {
   }
 
   void start(Map<Integer, RaftGroup<?>> replicas) {
-  replicas.forEach((shard, replica) -> {
-    gauge("leader", shard, () -> replica.status().role() == RaftStatus.Role.LEADER ? 1 : 0);
-    gauge("term", shard, () -> replica.status().term());
-    gauge("unapplied", shard, () -> unapplied(replica.status()));
-  });
-  server.start();
-}
+    replicas.forEach((shard, replica) -> {
+      gauge("leader", shard, () -> replica.status().role() == RaftStatus.Role.LEADER ? 1 : 0);
+      gauge("term", shard, () -> replica.status().term());
+      gauge("unapplied", shard, () -> unapplied(replica.status()));
+    });
+    server.start();
+  }
 
-private void gauge(String name, int shard, Supplier<Number> value) { Gauge.builder("anabranch.replica." + name, value).tag("shard", Integer.toString(shard)).register(registry); }
+  private void gauge(String name, int shard, Supplier<Number> value) {
+    Gauge.builder("anabranch.replica." + name, value)
+        .tag("shard", Integer.toString(shard))
+        .register(registry);
+  }
 
-private static long unapplied(RaftStatus status) { return Math.max(0, status.commitIndex() - status.appliedIndex()); }
-
+  private static long unapplied(RaftStatus status) {
+    return Math.max(0, status.commitIndex() - status.appliedIndex());
+  }
 
   @Override
   public void close() {

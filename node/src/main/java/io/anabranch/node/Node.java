@@ -21,7 +21,6 @@ import io.anabranch.raft.RaftStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -92,7 +91,7 @@ public final class Node implements java.io.Closeable {
         new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);
     if (config.generation() > 1) {
       // The others' cluster files may still give the old machine's address.
-cluster.nodes().forEach(node -> transport.keepConnected(new NodeId(node.id()), Lane.CONTROL));
+      cluster.nodes().forEach(node -> transport.keepConnected(new NodeId(node.id()), Lane.CONTROL));
     }
     Monitor monitor = parts.register(new Monitor(runtime, this::status));
     service = parts.register(startService(runtime));
@@ -122,7 +121,6 @@ cluster.nodes().forEach(node -> transport.keepConnected(new NodeId(node.id()), L
     }
     return credentials;
   }
-
 
   private Health health() {
     long pid = ProcessHandle.current().pid();

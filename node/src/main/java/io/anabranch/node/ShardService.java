@@ -29,12 +29,15 @@ record ShardService(List<ShardServer> servers, Storage storage, Scheduler schedu
     // By default each start would leave a copy of the library in /tmp whenever it is killed.
     NativeLibraryLoader.getInstance().loadLibrary(node.folder().scratch().toString());
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
-Scheduler scheduler = node.scheduler();
+    Scheduler scheduler = node.scheduler();
     Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
     var starting =
         Placement.shardsOn(node.config(), node.topology()).stream()
             .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))
             .toList();
+    if (Placement.clusterOf(node.config(), node.topology()).getFirst().size() > 1) {
+      ShardRehearsal.run(node.folder().scratch().resolve("rehearsal"), storage, scheduler);
+    }
     return new ShardService(starting.stream().map(scheduler::await).toList(), storage, scheduler);
   }
 

@@ -1,50 +1,83 @@
 package io.anabranch.node;
 
-import io.anabranch.api.config.ClusterConfig;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import io.anabranch.api.config.NodeConfig;
-import io.anabranch.net.NodeId;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.HashMultiset;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.net.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+
 class PlacementTest {
   @TempDir Path folder;
 
   private ClusterConfig cluster(int shards, int nodes, int zones) throws IOException {
     var text = new StringBuilder("version = 1\nshards = " + shards + "\n");
-    Map.of("production shard", nodes, "branch shard", 3, "production gateway", 1, "branch gateway", 1, "control catalog", 3).forEach((kind, count) -> IntStream.range(0, count).forEach(i ->
-        text.append("[[node]]\nid = '%s'\nhost = '%<s.test'\ncluster = '%s'\nrole = '%s'\nzone = 'z%d'\n".formatted(kind.replace(' ', '-') + i, kind.split(" ")[0], kind.split(" ")[1], i % zones))));
+    Map.of(
+            "production shard",
+            nodes,
+            "branch shard",
+            3,
+            "production gateway",
+            1,
+            "branch gateway",
+            1,
+            "control catalog",
+            3)
+        .forEach((kind, count) ->
+            IntStream.range(0, count)
+                .forEach(i ->
+                    text.append(
+                        "[[node]]\nid = '%s'\nhost = '%<s.test'\ncluster = '%s'\nrole = '%s'\nzone = 'z%d'\n"
+                            .formatted(
+                                kind.replace(' ', '-') + i,
+                                kind.split(" ")[0],
+                                kind.split(" ")[1],
+                                i % zones))));
     return ClusterConfig.read(Files.writeString(folder.resolve("cluster.toml"), text));
   }
 
-  @ParameterizedTest @CsvSource({"4,3", "48,12", "48,48", "48,144", "12,9"})
+  @ParameterizedTest
+  @CsvSource({"4,3", "48,12", "48,48", "48,144", "12,9"})
   void spreadsReplicasOverZonesAndLeadersOverNodes(int shards, int nodes) throws IOException {
     ClusterConfig config = cluster(shards, nodes, 3);
     List<List<NodeId>> placed = Placement.of(config).production();
-    assertThat(placed).allSatisfy(replicas -> assertThat(replicas.stream().map(id -> config.node(id.name()).zone())).containsExactlyInAnyOrder("z0", "z1", "z2"));
-    assertThat(HashMultiset.create(placed.stream().flatMap(List::stream).toList()).entrySet()).allMatch(node -> node.getCount() == shards * 3 / nodes);
-    assertThat(HashMultiset.create(placed.stream().map(List::getFirst).toList()).entrySet()).allMatch(node -> node.getCount() <= Math.ceilDiv(shards, nodes));
+    assertThat(placed)
+        .allSatisfy(replicas ->
+            assertThat(replicas.stream().map(id -> config.node(id.name()).zone()))
+                .containsExactlyInAnyOrder("z0", "z1", "z2"));
+    assertThat(HashMultiset.create(placed.stream().flatMap(List::stream).toList()).entrySet())
+        .allMatch(node -> node.getCount() == shards * 3 / nodes);
+    assertThat(HashMultiset.create(placed.stream().map(List::getFirst).toList()).entrySet())
+        .allMatch(node -> node.getCount() <= Math.ceilDiv(shards, nodes));
     assertThat(Placement.criticalZones(config)).isEmpty();
   }
 
-  @Test void namesTheZonesThatHoldAMajority() throws IOException { assertThat(Placement.criticalZones(cluster(2, 3, 2))).containsExactly("z0"); }
+  @Test
+  void namesTheZonesThatHoldAMajority() throws IOException {
+    assertThat(Placement.criticalZones(cluster(2, 3, 2))).containsExactly("z0");
+  }
 
-  @Test void aDataFolderRefusesAnotherPlacementOrOwner() throws IOException {
+  @Test
+  void aDataFolderRefusesAnotherPlacementOrOwner() throws IOException {
     ClusterConfig config = cluster(4, 3, 3);
     NodeConfig node = config.node("production-shard0");
     NodeConfig other = config.node("production-shard1");
     DataFolder.open(node, Placement.of(config)).close();
-    assertThatThrownBy(() -> DataFolder.open(node, Placement.of(cluster(5, 3, 3)))).hasMessageContaining("places shards differently");
+    assertThatThrownBy(() -> DataFolder.open(node, Placement.of(cluster(5, 3, 3))))
+        .hasMessageContaining("places shards differently");
     Files.move(node.dataDir(), other.dataDir());
-    assertThatThrownBy(() -> DataFolder.open(other, Placement.of(config))).hasMessageContaining("holds the data of production-shard0");
+    assertThatThrownBy(() -> DataFolder.open(other, Placement.of(config)))
+        .hasMessageContaining("holds the data of production-shard0");
   }
 }
