@@ -1,7 +1,10 @@
 package io.anabranch.raft;
 
 import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.HoldToken;
+import io.anabranch.raft.RaftMessage.Probe;
+import io.anabranch.raft.RaftMessage.Report;
+import io.anabranch.raft.RaftMessage.TokenHeld;
 import io.anabranch.raft.log.Position;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -72,6 +72,11 @@ final class Applier<R> {
     return !discarded && cursor >= index && (ready.isEmpty() || ready.getFirst().index() > index);
   }
 
+  /** Returns how far the state may be, counting a batch that is on its way. */
+  long furthestIndex() {
+    return busy && !ready.isEmpty() ? ready.getLast().index() : applied;
+  }
+
   boolean stalled() {
     return stalled;
   }

@@ -1,7 +1,9 @@
 package io.anabranch.raft;
 
 import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.Round;
+import io.anabranch.raft.RaftMessage.Vote;
+import io.anabranch.raft.RaftMessage.VoteRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,9 @@
 package io.anabranch.raft;
 
 import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.Accepted;
+import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;

@@ -1,6 +1,7 @@
 package io.anabranch.raft;
 
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.Fitness;
+import io.anabranch.raft.RaftMessage.TakeOver;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;

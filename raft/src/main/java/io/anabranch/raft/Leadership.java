@@ -2,7 +2,7 @@ package io.anabranch.raft;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;
 import java.util.ArrayList;

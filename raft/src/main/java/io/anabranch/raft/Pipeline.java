@@ -1,7 +1,10 @@
 package io.anabranch.raft;
 
 import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.Accepted;
+import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.Fitness;
+import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;
 import java.util.ArrayDeque;
@@ -159,6 +162,10 @@ final class Pipeline {
         heartbeat();
       }
     }
+  }
+
+  void left() {
+    silentTicks = Math.max(silentTicks, Ticks.ALIVE);
   }
 
   private void heard(long serial) {

@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a group tell each other. Any of it may be lost, late or repeated. */
 sealed interface RaftMessage extends Message {
+  /**
+   * One lane for all, so that the probes of a restart open the connections that a new leader needs.
+   */
+  @Override
+  default Lane lane() {
+    return Lane.REPLICATION;
+  }
+
   /** A message of Raft proper, which moves its receiver to the sender's term. */
   sealed interface InTerm extends RaftMessage {
     long term();
@@ -39,12 +47,7 @@ sealed interface RaftMessage extends Message {
    */
   record Append(
       long term, long serial, Position previous, List<Entry> entries, long commit, boolean oldest)
-      implements InTerm {
-    @Override
-    public Lane lane() {
-      return Lane.REPLICATION;
-    }
-  }
+      implements InTerm {}
 
   /**
    * The follower's log matches the leader's through {@code held}, and durably through {@code
@@ -69,6 +72,9 @@ sealed interface RaftMessage extends Message {
 
   /** The leader asks a follower that holds its whole log to stand for election now. */
   record TakeOver(long term) implements InTerm {}
+
+  /** A follower is stopping, so it is no use as a successor. */
+  record Goodbye(long term) implements InTerm {}
 
   /** A restarted replica asks where a peer stands. */
   record Probe(long nonce, @Nullable Long stopToken) implements RaftMessage {}

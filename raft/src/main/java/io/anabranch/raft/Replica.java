@@ -4,7 +4,22 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FileTransfer;
-import io.anabranch.raft.RaftMessage.*;
+import io.anabranch.raft.RaftMessage.Accepted;
+import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.Fitness;
+import io.anabranch.raft.RaftMessage.Goodbye;
+import io.anabranch.raft.RaftMessage.HoldToken;
+import io.anabranch.raft.RaftMessage.InTerm;
+import io.anabranch.raft.RaftMessage.NewerTerm;
+import io.anabranch.raft.RaftMessage.Probe;
+import io.anabranch.raft.RaftMessage.Rejected;
+import io.anabranch.raft.RaftMessage.Report;
+import io.anabranch.raft.RaftMessage.Round;
+import io.anabranch.raft.RaftMessage.SnapshotDone;
+import io.anabranch.raft.RaftMessage.TakeOver;
+import io.anabranch.raft.RaftMessage.TokenHeld;
+import io.anabranch.raft.RaftMessage.Vote;
+import io.anabranch.raft.RaftMessage.VoteRequest;
 import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;
 import java.util.ArrayList;
@@ -155,6 +170,7 @@ final class Replica {
           leadership.answered(peer, pipeline -> pipeline.accepted(answer));
       case Rejected answer when leadership != null ->
           leadership.answered(peer, pipeline -> pipeline.rejected(answer));
+      case Goodbye _ when leadership != null -> leadership.answered(peer, Pipeline::left);
       case TakeOver _ -> stand(true);
       default -> {}
     }
@@ -167,7 +183,7 @@ final class Replica {
       following.append(append);
       return;
     }
-    LOG.info("Group {} follows {} in term {}", config.group(), leader, term());
+    LOG.info("{} follows {} in group {}, term {}", config.self(), leader, config.group(), term());
     following = new Following(this, leader);
     following.append(append);
     publishStatus();
@@ -244,7 +260,7 @@ final class Replica {
   }
 
   void lead() {
-    LOG.info("Group {} is led by this replica in term {}", config.group(), term());
+    LOG.info("{} leads group {} in term {}", config.self(), config.group(), term());
     abandonElection();
     if (applier.appliedIndex() > log.last().index()) {
       diverge();
@@ -264,7 +280,7 @@ final class Replica {
   private void resign() {
     Leadership ending = leadership;
     if (ending != null) {
-      LOG.info("Group {} is no longer led by this replica", config.group());
+      LOG.info("{} no longer leads group {}", config.self(), config.group());
       leadership = null;
       resetTimer();
       publishStatus();
@@ -408,6 +424,9 @@ final class Replica {
    */
   CompletableFuture<?> withdraw() {
     NodeId holder = leadership == null ? liveLeader() : leadership.closestFollower();
+    if (following != null) {
+      send(following.leader, new Goodbye(term()));
+    }
     withdrawn = true;
     resign();
     following = null;

@@ -5,7 +5,8 @@ import io.anabranch.base.Futures;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.files.FileTransfer;
-import io.anabranch.raft.SnapshotLender.*;
+import io.anabranch.raft.SnapshotLender.Borrow;
+import io.anabranch.raft.SnapshotLender.Offer;
 import io.anabranch.raft.log.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ final class SnapshotFetcher {
   private final Path folder;
   private CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> installing = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> preparing = CompletableFuture.completedFuture(null);
   private boolean running;
   private boolean closed;
   private int restTicks;
@@ -72,7 +74,7 @@ final class SnapshotFetcher {
   private long oldestOfUse() {
     return Math.max(
         replica.log.oldestIndex(),
-        replica.log.ballot().diverged() ? 0 : replica.applier.appliedIndex());
+        replica.log.ballot().diverged() ? 0 : replica.applier.furthestIndex());
   }
 
   private CompletableFuture<?> copy(NodeId leader, Offer offer) {
@@ -93,9 +95,12 @@ final class SnapshotFetcher {
     }
     // From here on nothing new touches the old state: no flush, no checkpoint and no command.
     replica.applier.discard();
+    var saved = new CompletableFuture<Void>();
+    preparing = saved;
+    replica.log.save(replica.log.ballot().withSnapshot(position));
+    replica.log.whenDurable(() -> saved.complete(null));
     installing =
-        replica
-            .quiet()
+        CompletableFuture.allOf(saved, replica.quiet())
             .thenComposeAsync(
                 _ ->
                     replica.applier.install(
@@ -108,6 +113,7 @@ final class SnapshotFetcher {
   CompletableFuture<?> close() {
     closed = true;
     copying.cancel(false);
+    preparing.cancel(false);
     return installing.exceptionally(_ -> null);
   }
 

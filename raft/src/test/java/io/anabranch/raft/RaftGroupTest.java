@@ -243,6 +243,29 @@ class RaftGroupTest {
   }
 
   @Test
+  void replicaWhoseWritesAnOverrideDroppedReplacesItsState() throws IOException {
+    start(3);
+    write(1);
+    awaitEverywhere(1);
+    Member old = leader();
+    Member behind = followers().getFirst();
+    Member wiped = followers().getLast();
+    behind.crash();
+    write(2);
+    network.lose((from, to) -> from.equals(old.config.self()) || to.equals(old.config.self()));
+    wiped.crash();
+    wiped.wipe();
+    for (Member member : List.of(behind, wiped)) {
+      member.open();
+      member.group.overrideGate();
+    }
+    until(() -> behind.leading > 0);
+    write(3);
+    network.lose((_, _) -> false);
+    awaitEverywhere(1, 3);
+  }
+
+  @Test
   void cleanStopNeedsNoMissingPeer() {
     start(3);
     write(1);

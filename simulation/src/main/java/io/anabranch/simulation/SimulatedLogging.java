@@ -14,8 +14,8 @@ import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
 /**
- * Puts log lines in a run's trace. An exception that a live process logs as an error fails the run,
- * unless it came from the disk: a retry would otherwise hide the bug behind it.
+ * Puts log lines in a run's trace. An error that a live process logs fails the run, unless it came
+ * from the disk: a retry would otherwise hide the bug behind it.
  */
 public final class SimulatedLogging implements SLF4JServiceProvider {
   @Override
@@ -56,7 +56,7 @@ public final class SimulatedLogging implements SLF4JServiceProvider {
                 + " "
                 + MessageFormatter.basicArrayFormat(pattern, arguments)
                 + (thrown == null ? "" : ": " + thrown));
-        if (level == Level.ERROR && thrown != null && !(thrown instanceof IOException)) {
+        if (level == Level.ERROR && !(thrown instanceof IOException)) {
           world.fail(
               new AssertionError(world.running + " logged: " + pattern + ": " + thrown, thrown));
         }

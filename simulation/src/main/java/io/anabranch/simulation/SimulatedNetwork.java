@@ -49,7 +49,15 @@ public final class SimulatedNetwork {
   }
 
   public void cut(BiPredicate<NodeId, NodeId> fromTo, Duration length) {
-    var cut = new Cut(fromTo, world.nanos() + length.toNanos(), world.chance(0.5));
+    block(fromTo, length, world.chance(0.5));
+  }
+
+  public void delay(BiPredicate<NodeId, NodeId> fromTo, Duration length) {
+    block(fromTo, length, false);
+  }
+
+  private void block(BiPredicate<NodeId, NodeId> fromTo, Duration length, boolean loses) {
+    var cut = new Cut(fromTo, world.nanos() + length.toNanos(), loses);
     cuts.add(cut);
     world.after(length, () -> cuts.remove(cut));
   }

@@ -74,6 +74,14 @@ public final class RaftLog {
     ballotFile = new BallotFile(disk);
     segments = new Segments(disk, scheduler, tuning.segmentBytes(), applied, hasPeers);
     ballot = ballotFile.ballot();
+    Position snapshot = ballot.snapshot();
+    if (snapshot != null
+        && snapshot.index() <= applied
+        && snapshot.index() > segments.terms().baseIndex()
+        && !segments.terms().contains(snapshot)) {
+      // The process ended between installing a snapshot and restarting the log there.
+      segments.startAfter(snapshot);
+    }
     if (!hasPeers && applied > segments.terms().lastIndex()) {
       // Nobody can resend what the log lost, and nobody can contradict the term given to it.
       segments.startAfter(new Position(ballot.term(), applied));

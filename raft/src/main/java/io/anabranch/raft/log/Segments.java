@@ -67,7 +67,11 @@ final class Segments implements java.io.Closeable {
       Segment segment = Segment.recover(name, file);
       if (segment == null) {
         file.close();
-        lost |= chain.isEmpty() || base().index() > applied;
+        if (chain.isEmpty() || base().index() > applied) {
+          // What follows a gap would pass for a trimmed log, and so for committed.
+          close();
+          lost = true;
+        }
       } else if (chain.isEmpty()) {
         chain.add(segment);
         lost |= segment.damaged();

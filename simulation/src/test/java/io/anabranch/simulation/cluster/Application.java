@@ -80,6 +80,10 @@ final class Application {
   }
 
   private void user(Consumer<Connection> step) {
+    user(step, Integer.MAX_VALUE, longestPause);
+  }
+
+  private void user(Consumer<Connection> step, int steps, Duration pause) {
     users.add(
         director
             .spawn(
@@ -89,9 +93,9 @@ final class Application {
                         Ledger.PRODUCTION,
                         sql -> {
                           var connection = new Connection(sql);
-                          while (!stopping) {
+                          for (int done = 0; done < steps && !stopping; done++) {
                             step.accept(connection);
-                            connection.idle(longestPause);
+                            connection.idle(pause);
                           }
                           return true;
                         }))
@@ -129,6 +133,11 @@ final class Application {
     if (world.chance(0.5)) {
       note(connection, Ledger.PRODUCTION);
     }
+  }
+
+  /** Writes without a pause, on one connection, so that a cut falls between two of its commits. */
+  void burst() {
+    user(connection -> note(connection, Ledger.PRODUCTION), 15, Duration.ofMillis(3));
   }
 
   void noteOnBranch(String branch) {
@@ -217,6 +226,7 @@ final class Application {
       connection.sql.run("UPDATE labels SET size = 1 WHERE size > 1");
     } catch (SqlConnection.Failure e) {
       if (!e.state.equals(SqlState.NUMERIC_VALUE_OUT_OF_RANGE.code())) {
+        world.check(!productionIsSpared, "a branch or a merge fails no valid write", e);
         throw e;
       }
       world.check(
@@ -241,6 +251,7 @@ final class Application {
       connection.sql.run(update.formatted("NULL"));
     } catch (SqlConnection.Failure e) {
       if (!e.state.equals(SqlState.UNIQUE_VIOLATION.code())) {
+        world.check(!productionIsSpared, "a branch or a merge fails no valid write", e);
         throw e;
       }
       world.count("refused duplicate");

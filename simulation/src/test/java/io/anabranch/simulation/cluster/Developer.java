@@ -155,6 +155,9 @@ final class Developer {
   }
 
   private void whilePaused(String branch, Runnable meanwhile) {
+    if (world.chance(0.3)) {
+      application.burst();
+    }
     client.finish(client.call(Endpoint.PAUSE, branch));
     View first = look(branch);
     ledger.expectConsistent(first);

@@ -65,6 +65,18 @@ final class Faults {
 
   /** Each run picks a few steps, and strikes at some of the times that they are reached. */
   private void atStep(Machine machine, String step) {
+    if (machine.kind == NodeKind.CATALOG && world.chance(0.5)) {
+      // Shards then take the next step at different times, with clients' writes in between.
+      NodeId late =
+          world.pick(
+                  cluster.machines().stream()
+                      .filter(other -> other.kind == NodeKind.PRODUCTION_SHARD)
+                      .toList())
+              .id;
+      cluster.network.delay(
+          (from, to) -> from.equals(machine.id) && to.equals(late),
+          world.between(Duration.ofMillis(10), Duration.ofMillis(100)));
+    }
     int left =
         strikesLeft.computeIfAbsent(
             step, _ -> world.chance(0.12) ? 1 + world.random().nextInt(2) : 0);
