@@ -33,3 +33,11 @@ undo, because the log is ordered: if a commit is lost, every later proposal of t
 
 Commits of more than 64 rows keep their locks to the end, which spares a load a second map of all
 its rows.
+
+## A bug that it caused
+
+An update of the primary key did not lock the unique values that the row kept. While its commit was
+proposed and not applied, the index still led to the old key, which already read as deleted, and the
+new key was in no index. A second row could take the value. Comparing interleavings with PostgreSQL
+had not found it, since the window is one Raft round; rereading the code did, and a test that holds
+back replication reproduces it. A change of key is now a delete and an insert, with the locks of both.

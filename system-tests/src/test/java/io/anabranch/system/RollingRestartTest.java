@@ -1,19 +1,19 @@
 package io.anabranch.system;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,29 +58,42 @@ class RollingRestartTest {
   }
 
   /** A gateway must close its connections, but it may not leave the outcome of a write in doubt. */
-  @Test void aRestartingGatewayEndsConnectionsOnlyBetweenWrites() throws IOException, SQLException {
+  @Test
+  void aRestartingGatewayEndsConnectionsOnlyBetweenWrites() throws IOException, SQLException {
     try (var cluster = TestCluster.start(2, 1)) {
       cluster.execute(PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)");
       var acknowledged = new AtomicLong();
-      var writers = IntStream.range(0, WRITERS).mapToObj(writer -> CompletableFuture.runAsync(() -> writeUntilDismissed(cluster, writer * IDS_PER_WRITER, acknowledged), Thread::startVirtualThread)).toList();
+      var writers =
+          IntStream.range(0, WRITERS)
+              .mapToObj(writer ->
+                  CompletableFuture.runAsync(
+                      () -> writeUntilDismissed(cluster, writer * IDS_PER_WRITER, acknowledged),
+                      Thread::startVirtualThread))
+              .toList();
       await().atMost(Duration.ofMinutes(1)).until(() -> acknowledged.get() > 500);
 
       cluster.ok("restart", "production-gateway");
 
       writers.forEach(CompletableFuture::join);
-      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t")).containsExactly("" + acknowledged);
+      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t"))
+          .containsExactly("" + acknowledged);
     }
   }
 
-  private static void writeUntilDismissed(TestCluster cluster, long firstId, AtomicLong acknowledged) {
-    assertThatThrownBy(() -> {
-      try (var connection = cluster.connect(PRODUCTION); var statement = connection.createStatement()) {
-        for (long id = firstId; ; id++) {
-          statement.execute("INSERT INTO t VALUES (" + id + ")");
-          acknowledged.incrementAndGet();
-        }
-      }
-    }).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isIn("57P01", "08006"));
+  private static void writeUntilDismissed(
+      TestCluster cluster, long firstId, AtomicLong acknowledged) {
+    assertThatThrownBy(
+            () -> {
+              try (var connection = cluster.connect(PRODUCTION);
+                  var statement = connection.createStatement()) {
+                for (long id = firstId; ; id++) {
+                  statement.execute("INSERT INTO t VALUES (" + id + ")");
+                  acknowledged.incrementAndGet();
+                }
+              }
+            })
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isIn("57P01", "08006"));
   }
 
   /** Every fourth statement spans shards. Returns the rows acknowledged. */

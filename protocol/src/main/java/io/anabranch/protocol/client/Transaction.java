@@ -134,12 +134,13 @@ public final class Transaction {
             .filter(entry -> entry.getValue().hasEffects())
             .map(entry -> new Participant(entry.getKey(), step(entry.getKey(), number)))
             .toList();
-    boolean outcomeKnown = true;
+    boolean outcomeKnown = false;
     try {
       if (!participants.isEmpty()) {
         commit(participants);
         participants.forEach(participant -> leave(participant.shard()));
       }
+      outcomeKnown = true;
     } catch (SqlException e) {
       outcomeKnown = e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
       throw e;

@@ -117,10 +117,12 @@ final class TableAccess {
       return;
     }
     requireFree(newKey, after);
-    claimUniqueValues(newKey, before, after);
-    transaction.writes.put(step, new RowChange(table, key, before, null));
-    transaction.writes.put(step, new RowChange(table, newKey, null, after));
-    rules.uniqueValues(after).forEach(value -> transaction.writes.took(value, newKey));
+    // Even a value that the row keeps is locked: until the commit is applied, its entry leads
+    // nowhere.
+    rules.uniqueValues(before).forEach(this::lockValue);
+    rules.uniqueValues(after).forEach(this::lockValue);
+    write(key, before, null);
+    write(newKey, null, after);
   }
 
   /** Replaces, makes or deletes a locked row. */

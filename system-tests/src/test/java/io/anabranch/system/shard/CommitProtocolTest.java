@@ -202,6 +202,24 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aUniqueValueStaysTakenWhileItsRowMovesToAnotherKey() {
+    shards.alter("CREATE UNIQUE INDEX ON t (k, v)");
+    TestTable table = shards.table("t");
+    table.set(0, 2, "id", "id").count(session);
+    assertThat(stateOf(() -> table.insert(0, 4, 10).count(session)))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    shards.lose((from, to) -> between(0, 0, from, to));
+    var move = shards.spawn(() -> table.set(0, 1, "id", "3").count(shards.session()));
+    shards.scheduler.sleep(Duration.ofMillis(40));
+    var duplicate = shards.spawn(() -> table.insert(0, 4, 10).count(shards.session()));
+    shards.scheduler.sleep(Duration.ofMillis(40));
+    shards.heal();
+
+    assertThat(move.join()).isOne();
+    assertThat(stateOf(duplicate::join)).isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
   void aLongScanReadsOneSnapshotAcrossWritesAndASwap() {
     t.insertAll(0, IntStream.rangeClosed(3, 50_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
         .count(session);
