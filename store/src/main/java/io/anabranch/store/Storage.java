@@ -39,7 +39,9 @@ public final class Storage implements AutoCloseable {
    * flushing), and a quarter for sorts. Sorts use the Java heap, and at most a quarter of it.
    */
   public static Storage start(long memoryBytes, Scheduler scheduler) {
-    int count = Math.min(MOST_BUILDERS, Runtime.getRuntime().availableProcessors());
+    // A builder waits for the disk about a third of the time.
+    int count =
+        Math.min(MOST_BUILDERS, Math.ceilDiv(3 * Runtime.getRuntime().availableProcessors(), 2));
     Threads threads = new Threads(count);
     // A sorter's arrays double as they grow, so they may take twice what they hold.
     long sortBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / count / 2;
@@ -54,7 +56,7 @@ public final class Storage implements AutoCloseable {
             count,
             Math.clamp(sortBytes, (int) MIB, (int) (64 * MIB)),
             SMALL_ROWS,
-            8 * MIB);
+            16 * MIB);
     return new Storage(tuning, writeBufferBytes, workers, threads::close);
   }
 

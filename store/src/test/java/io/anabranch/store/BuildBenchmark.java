@@ -69,6 +69,10 @@ final class BuildBenchmark {
     Storage storage = Storage.start(Long.parseLong(arguments[2]) << 20, Replica.SCHEDULER);
     try (Replica replica = new Replica(Path.of(arguments[0]), storage)) {
       BuildBenchmark benchmark = new BuildBenchmark(replica, Long.parseLong(arguments[1]));
+      if (arguments[4].equals("reshape")) {
+        benchmark.timeReshapes();
+        return;
+      }
       benchmark.load();
       for (int i = 0; i < Integer.parseInt(arguments[3]); i++) {
         benchmark.measure(arguments[4]);
@@ -144,6 +148,24 @@ final class BuildBenchmark {
     }
     System.out.printf(
         "loaded %,d rows in %.1f s%n", rows - present, (System.nanoTime() - began) / 1e9);
+  }
+
+  /** Times replacing one index among 500 tables of three trees each. */
+  private void timeReshapes() {
+    Map<TreeId, TreeDef> trees = new HashMap<>();
+    for (long id = 0; id < 1500; id++) {
+      trees.put(
+          new TreeId(id),
+          id % 3 == 0 ? new TreeDef.Root(LAYOUT) : index(new TreeId(id / 3 * 3), false, 0, 2));
+    }
+    List<Double> millis = new ArrayList<>();
+    for (long id = 1499; id < 1799; id++) {
+      trees.put(new TreeId(id + 1), trees.remove(new TreeId(id)));
+      long began = System.nanoTime();
+      reshape(trees);
+      millis.add((System.nanoTime() - began) / 1e6);
+    }
+    System.out.println("reshape " + describe(millis.subList(1, millis.size())));
   }
 
   private Map<TreeId, TreeDef> change(String variant) {

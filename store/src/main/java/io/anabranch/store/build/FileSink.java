@@ -18,7 +18,7 @@ import org.rocksdb.SstFileWriter;
 /** Writes entries, which come in order, to SST files. */
 final class FileSink implements Sink, AutoCloseable {
   private static final long FILE_BYTES = 128 << 20;
-  private static final int FOLLOW_BYTES = 64 << 10;
+  private static final int FOLLOW_BYTES = 32 << 10;
 
   private final Workshop workshop;
   private final String task;

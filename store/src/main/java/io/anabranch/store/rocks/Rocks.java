@@ -46,6 +46,8 @@ public final class Rocks implements AutoCloseable {
    */
   private static final long DELETE_BYTES_PER_SECOND = 256 << 20;
 
+  private static final long DELETE_STEP_BYTES = 2 << 20;
+
   private static final long WORTH_COMPACTING_BYTES = 1 << 20;
 
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
@@ -70,7 +72,11 @@ public final class Rocks implements AutoCloseable {
         options.setSstFileManager(
             own(
                 new SstFileManager(
-                    Env.getDefault(), null, DELETE_BYTES_PER_SECOND, Double.MAX_VALUE)));
+                    Env.getDefault(),
+                    null,
+                    DELETE_BYTES_PER_SECOND,
+                    Double.MAX_VALUE,
+                    DELETE_STEP_BYTES)));
       }
       List<Long> numbers = familiesIn(folder);
       List<ColumnFamilyHandle> handles = new ArrayList<>();

@@ -86,7 +86,7 @@ public final class Tuning implements AutoCloseable {
         .setAvoidFlushDuringShutdown(true)
         .setDbWriteBufferSize(2 * writeBufferBytes)
         // Writing back in small steps keeps the disk's queue short for the Raft log's syncs.
-        .setWritableFileMaxBufferSize(256 * KIB)
+        .setWritableFileMaxBufferSize(128 * KIB)
         .setBytesPerSync(128 * KIB)
         .setStrictBytesPerSync(true)
         .setAvoidUnnecessaryBlockingIO(true)

@@ -1,6 +1,5 @@
 package io.anabranch.store.tree;
 
-import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyRange;
@@ -79,12 +78,14 @@ public final class Ledger {
 
   public void discardStaged() {
     Step step = begin();
-    for (TreeId id : staging.trees().keySet()) {
+    Set<TreeId> discarded = staging.trees().keySet();
+    for (TreeId id : discarded) {
       Objects.requireNonNull(staging.take(writer.writes(), id))
           .all()
           .forEach(space -> writer.setTally(space, Tally.ZERO));
     }
     step.commit();
+    staging.forget(discarded);
   }
 
   /** Gives a build's members new, empty spaces, to be filled by {@link #copy}. */
@@ -259,13 +260,15 @@ public final class Ledger {
       edit.accept(editor);
       Shape next = editor.finish(heldBack);
       next.write(writer.writes(), shape);
-      Set<Space> released = Sets.difference(shape.usedSpaces(), next.usedSpaces()).immutableCopy();
+      Set<Space> released = shape.releasedBy(next);
       released.forEach(space -> writer.setTally(space, Tally.ZERO));
       write(appliedIndex);
       writer.forget(released);
+      staging.forget(editor.adopted());
       shape = next;
       followers = new Followers(next);
-      listener.reshaped(!released.isEmpty());
+      // An imported family may hold trees that were not staged.
+      listener.reshaped(!released.isEmpty() || !editor.adopted().isEmpty());
     }
 
     private void write(long appliedIndex) {

@@ -1,6 +1,7 @@
 package io.anabranch.store.tree;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.anabranch.base.Wire;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -17,8 +18,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -96,24 +100,44 @@ public final class Shape {
 
   /** Returns the spaces of the complete trees. */
   public Set<Space> treeSpaces() {
-    Set<Space> spaces = new HashSet<>();
-    for (Tree tree : trees.values()) {
-      if (tree.spaces() != null) {
-        spaces.addAll(tree.spaces().all());
-      }
-    }
-    return spaces;
+    return new Shape(trees, Map.of(), Map.of()).usedSpaces();
   }
 
   /** Returns every space that is in use. All others are garbage. */
   public Set<Space> usedSpaces() {
-    Set<Space> spaces = treeSpaces();
-    frozen().forEach(frozen -> Collections.addAll(spaces, frozen.live(), frozen.images()));
-    for (Build build : builds.values()) {
-      Collections.addAll(spaces, build.input().live(), build.input().images(), build.consumed());
-      build.spaces().values().forEach(member -> spaces.addAll(member.all()));
-    }
+    Set<Space> spaces = new HashSet<>();
+    forEachSpace(spaces::add);
     return spaces;
+  }
+
+  /** Returns the spaces that this shape uses and the next does not. */
+  Set<Space> releasedBy(Shape next) {
+    Set<Space> released =
+        new Shape(
+                notIn(next.trees, trees), notIn(next.freezes, freezes), notIn(next.builds, builds))
+            .usedSpaces();
+    if (!released.isEmpty()) {
+      next.forEachSpace(released::remove);
+    }
+    return released;
+  }
+
+  private void forEachSpace(Consumer<Space> action) {
+    for (Tree tree : trees.values()) {
+      if (tree.spaces() != null) {
+        tree.spaces().all().forEach(action);
+      }
+    }
+    frozen().forEach(frozen -> List.of(frozen.live(), frozen.images()).forEach(action));
+    for (Build build : builds.values()) {
+      List.of(build.input().live(), build.input().images(), build.consumed()).forEach(action);
+      build.spaces().values().forEach(member -> member.all().forEach(action));
+    }
+  }
+
+  private static <K, V> Map<K, V> notIn(Map<K, V> others, Map<K, V> records) {
+    return Maps.filterEntries(
+        records, entry -> !Objects.equals(entry.getValue(), others.get(entry.getKey())));
   }
 
   public Forest forest() {

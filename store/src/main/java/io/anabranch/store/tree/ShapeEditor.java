@@ -25,6 +25,8 @@ final class ShapeEditor {
   private final Map<FreezeId, Freeze> freezes;
   private final Map<Long, Build> builds;
 
+  private final Set<TreeId> adopted = new HashSet<>();
+
   ShapeEditor(Writer writer, Shape old) {
     this.writer = writer;
     this.old = old;
@@ -57,9 +59,15 @@ final class ShapeEditor {
     forest.freezes().forEach(this::freeze);
   }
 
+  /** Returns the staged trees that the reshape named. */
+  Set<TreeId> adopted() {
+    return adopted;
+  }
+
   private Tree create(TreeId id, TreeDef definition, Staging staging) {
     Spaces staged = staging.take(writer.writes(), id);
     if (staged != null) {
+      adopted.add(id);
       return new Tree(
           definition, definition instanceof TreeDef.Root ? asRoot(staged) : staged, true);
     }

@@ -8,6 +8,7 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +35,15 @@ public final class Staging {
 
   /** Removes a tree as part of a batch, and returns it if it was here. */
   @Nullable Spaces take(Writes writes, TreeId id) {
-    Spaces spaces = trees.remove(id);
+    Spaces spaces = trees.get(id);
     if (spaces != null) {
       writes.set(Space.STAGED, Keys.of(id.value()), null);
     }
     return spaces;
+  }
+
+  /** Ends a removal, once its batch has committed. */
+  void forget(Set<TreeId> taken) {
+    taken.forEach(trees::remove);
   }
 }
