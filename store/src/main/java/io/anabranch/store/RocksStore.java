@@ -116,6 +116,7 @@ final class RocksStore implements Store, Ledger.Listener {
     unflushedBytes.set(0);
     ChangeLog log = ledger.header().log();
     freedLogBytes = log.trimmedBytes();
+    rocks.paceDeletion();
     rocks.families().flush();
     // Only now can no restart come back to a log that holds them.
     rocks.deleteFiles(Space.LOG, log.trimmed());

@@ -108,6 +108,7 @@ final class Sweeper {
           .filter(family -> family != Space.LOG_FAMILY)
           .forEach(family -> sweepFamily(census, family));
     });
+    workers.runChore(rocks::paceDeletion);
     return true;
   }
 

@@ -4,14 +4,21 @@ import io.anabranch.base.Scheduler;
 import java.time.Duration;
 
 /**
- * The share of their time that builder threads may work. It falls quickly while writes suffer, but
- * never to nothing.
+ * The share of their time that builder threads may work. It settles where write latency is on
+ * average at the tolerated ratio. Each report rests on few samples, so good and bad ones weigh
+ * alike, and none weighs much.
  */
 final class Pace {
   private static final double TOLERATED_RATIO = 1.2;
-  private static final double LEAST_SHARE = 0.2;
-  private static final double BACK_OFF = 0.7;
-  private static final double RECOVERY = 0.1;
+
+  /**
+   * Latency may be high for reasons that resting does not mend, and a merge waits for its slowest
+   * shard.
+   */
+  private static final double LEAST_SHARE = 0.35;
+
+  private static final double GAIN = 0.1;
+  private static final double LARGEST_ERROR = Math.log(1.5);
   private static final long REPORT_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Scheduler scheduler;
@@ -23,10 +30,8 @@ final class Pace {
   }
 
   void report(double ratio) {
-    double present = share();
-    share =
-        Math.clamp(
-            ratio > TOLERATED_RATIO ? present * BACK_OFF : present + RECOVERY, LEAST_SHARE, 1);
+    double error = Math.clamp(Math.log(ratio / TOLERATED_RATIO), -LARGEST_ERROR, LARGEST_ERROR);
+    share = Math.clamp(share() - GAIN * error, LEAST_SHARE, 1);
     reportedAt = scheduler.nanos();
   }
 

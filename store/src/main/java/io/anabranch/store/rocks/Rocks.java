@@ -41,13 +41,6 @@ public final class Rocks implements AutoCloseable {
     void run(RocksDB db) throws RocksDBException, IOException;
   }
 
-  /**
-   * Unlinking gigabytes at once fills the file system's journal, which the Raft log's syncs share.
-   */
-  private static final long DELETE_BYTES_PER_SECOND = 256 << 20;
-
-  private static final long DELETE_STEP_BYTES = 2 << 20;
-
   private static final long WORTH_COMPACTING_BYTES = 1 << 20;
 
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
@@ -58,6 +51,7 @@ public final class Rocks implements AutoCloseable {
   private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
   private final CompactRangeOptions compaction =
       own(new CompactRangeOptions()).setExclusiveManualCompaction(false);
+  private final Trash trash;
   private final RocksDB database;
   private final Families families;
   private final boolean repeatable;
@@ -68,15 +62,10 @@ public final class Rocks implements AutoCloseable {
     Folders.create(folder);
     try {
       DBOptions options = own(tuning.database());
+      trash = new Trash(folder);
+      owned.add(trash.manager());
       if (use == Use.SERVE) {
-        options.setSstFileManager(
-            own(
-                new SstFileManager(
-                    Env.getDefault(),
-                    null,
-                    DELETE_BYTES_PER_SECOND,
-                    Double.MAX_VALUE,
-                    DELETE_STEP_BYTES)));
+        options.setSstFileManager(trash.manager());
       }
       List<Long> numbers = familiesIn(folder);
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -191,6 +180,11 @@ public final class Rocks implements AutoCloseable {
 
   WriteOptions unlogged() {
     return unlogged;
+  }
+
+  /** Reconsiders how fast unused files are deleted. Blocks. */
+  public void paceDeletion() {
+    run(_ -> trash.adjustPace());
   }
 
   public View view() {

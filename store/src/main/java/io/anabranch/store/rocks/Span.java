@@ -17,10 +17,7 @@ public final class Span implements Comparable<Span> {
   }
 
   public Span set(byte[] array, int from, int length) {
-    // Storing a reference costs a collector barrier, and the array rarely changes.
-    if (this.array != array) {
-      this.array = array;
-    }
+    this.array = array;
     this.from = from;
     this.length = length;
     return this;
