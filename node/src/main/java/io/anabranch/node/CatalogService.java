@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A replica of the catalog, and the HTTP API in front of it. */
-record CatalogService(Catalog catalog, HttpApi api) implements Service {
+record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) implements Service {
   static Service start(NodeRuntime node) throws IOException {
     List<Member> members = node.cluster().nodes().stream().map(CatalogService::member).toList();
     var settings =
@@ -30,7 +30,7 @@ record CatalogService(Catalog catalog, HttpApi api) implements Service {
         HttpApi.start(
             catalog::answer,
             node.config().listenAddress(node.config().clientPort()),
-            node.clientTls()));
+            node.clientTls()), new MirrorMetrics(node, catalog.raft()));
   }
 
   @Override
@@ -40,7 +40,8 @@ record CatalogService(Catalog catalog, HttpApi api) implements Service {
 
   @Override
   public void close() {
-    api.close();
+    metrics.close();
+api.close();
     catalog.close();
   }
 

@@ -77,11 +77,8 @@ record ShardService(List<ShardServer> servers, Storage storage, Scheduler schedu
   }
 
   private static ShardRole role(NodeRuntime node, ShardHost host) {
-    return node.config().cluster() == Cluster.PRODUCTION
-        ? new ProductionRole(
-            host,
-            node.transport(),
-            new LogRetention(node.cluster().logRetention().bytes(), LONGEST_LOG_AGE))
-        : new BranchRole(host, node.transport(), node.topology());
+if (node.config().cluster() == Cluster.BRANCH) { return new BranchRole(host, node.transport(), node.topology()); }
+LogMetrics.start(host, node.cluster().logRetention());
+return new ProductionRole(host, node.transport(), new LogRetention(node.cluster().logRetention().bytes(), LONGEST_LOG_AGE));
   }
 }
