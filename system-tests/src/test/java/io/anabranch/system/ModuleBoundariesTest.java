@@ -38,7 +38,7 @@ class ModuleBoundariesTest {
           Map.entry("node", "base net protocol raft store shard branching gateway api catalog"),
           Map.entry("bench", "base model api"),
           Map.entry("cli", "base net api node bench"),
-          Map.entry("testkit", "base"));
+          Map.entry("testkit", "base bench"));
 
   private static String[] packages(Stream<String> modules) {
     return modules.map(module -> "io.anabranch." + module + "..").toArray(String[]::new);
