@@ -9,6 +9,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
+import io.anabranch.store.rocks.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -30,7 +31,8 @@ import java.util.stream.IntStream;
 
 /**
  * Times the standard change on one store, without the layers above it, under 1,000 writes a second
- * that each sync a log first. Arguments: folder, rows, memory in MB, repeats, and a variant.
+ * that each sync a log first. Arguments: folder, rows, memory in MB, repeats, and a variant:
+ * standard, scattered, unique, rekey, ship or reshape.
  */
 final class BuildBenchmark {
   private static final TreeId ROOT = new TreeId(1);
@@ -214,8 +216,38 @@ final class BuildBenchmark {
         cpu().minus(cpu).toNanos() / 1e3 / rows,
         idle,
         during);
+    if (variant.equals("ship")) {
+      ship(trees);
+    }
     reshape(TABLE);
     Replica.SCHEDULER.sleep(Duration.ofSeconds(3));
+  }
+
+  /**
+   * Drops the source, so that only the built trees are exported, and times giving them to another
+   * store.
+   */
+  private void ship(Map<TreeId, TreeDef> trees) throws IOException {
+    trees.keySet().removeAll(TABLE.keySet());
+    trees.replaceAll((_, tree) ->
+        tree instanceof TreeDef.Rows rows ? new TreeDef.Root(rows.mapping().to()) : tree);
+    reshape(trees);
+    Replica.SCHEDULER.sleep(Duration.ofSeconds(20));
+    Path scratch = Path.of(replica.folder + "-ship");
+    try (Replica peer = new Replica(scratch.resolve("peer"))) {
+      Duration cpu = cpu();
+      long began = System.nanoTime();
+      long bytes = Shipping.ship(replica.store, peer.store, trees.keySet(), scratch);
+      double seconds = (System.nanoTime() - began) / 1e9;
+      System.out.printf(
+          "shipped %d MB: %.2f s, %.2fM rows/s, %.2f us of CPU a row%n",
+          bytes / 1_000_000,
+          seconds,
+          rows / seconds / 1e6,
+          cpu().minus(cpu).toNanos() / 1e3 / rows);
+    } finally {
+      Folders.delete(scratch);
+    }
   }
 
   private static Duration cpu() {
