@@ -57,3 +57,4 @@ CREATE TABLE unseeded (id int PRIMARY KEY, n int GENERATED ALWAYS AS (-id) STORE
 SELECT * FROM unseeded;
 SELECT pg_try_advisory_lock(1), pg_advisory_lock(1), pg_try_advisory_xact_lock(1);
 SELECT pg_advisory_unlock(1), pg_advisory_unlock(1);
+CREATE TABLE IF NOT EXISTS seeded (id int PRIMARY KEY) \; UPDATE seeded SET n = 9;

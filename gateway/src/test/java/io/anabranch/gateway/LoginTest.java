@@ -31,10 +31,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,8 @@ class LoginTest {
   private static final AtomicReference<ShardRequests.Notice> NOTICE =
       new AtomicReference<>(ShardRequests.Notice.NONE);
   private static final String STORE_PASSWORD = "only a test";
-  private static Gateway gateway;
+  private static Supplier<Gateway> starter;
+  private Gateway gateway;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
@@ -74,22 +76,24 @@ class LoginTest {
             selfSigned(folder),
             false,
             folder);
-    gateway =
-        Gateway.start(
-            settings,
-            new Topology(shards, shards, List.of(new NodeId("catalog"))),
-            network.join(new NodeId("gateway"), NodeKind.PRODUCTION_GATEWAY),
-            scheduler);
+    starter =
+        () ->
+            Gateway.start(
+                settings,
+                new Topology(shards, shards, List.of(new NodeId("catalog"))),
+                network.join(new NodeId("gateway"), NodeKind.PRODUCTION_GATEWAY),
+                scheduler);
   }
 
-  @AfterAll
-  static void stop() {
+  @AfterEach
+  void stop() {
     gateway.close();
   }
 
   @BeforeEach
-  void allowAda() {
+  void startGateway() {
     allow("ada");
+    gateway = starter.get();
   }
 
   @Test
@@ -145,6 +149,22 @@ class LoginTest {
   }
 
   @Test
+  void aStoppingGatewayLetsATransactionEnd() throws SQLException {
+    try (Connection idle = connect("production", "ada", "secret");
+        Connection busy = connect("production", "ada", "secret")) {
+      busy.createStatement().execute("BEGIN");
+      var stopped = CompletableFuture.runAsync(gateway::close);
+      assertRefused(
+          "57P01",
+          "stopping",
+          () -> idle.unwrap(org.postgresql.PGConnection.class).getNotifications(0));
+      busy.createStatement().execute("COMMIT");
+      stopped.join();
+      assertThat(busy.isValid(10)).isFalse();
+    }
+  }
+
+  @Test
   void aHugeFirstPacketIsRefusedUnread() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port())) {
       new DataOutputStream(socket.getOutputStream())
@@ -164,8 +184,7 @@ class LoginTest {
     NOTICE.set(new ShardRequests.Notice(version, Wire.encode(SqlUsers.class, users)));
   }
 
-  private static Connection connect(String database, String user, String password)
-      throws SQLException {
+  private Connection connect(String database, String user, String password) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + gateway.port() + "/" + database, user, password);
   }

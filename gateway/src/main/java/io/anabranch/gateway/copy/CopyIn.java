@@ -52,8 +52,8 @@ import org.jspecify.annotations.Nullable;
  * layout.
  */
 public final class CopyIn {
-  /** For the batch that is being filled and the one that is on its way. */
-  private static final int BATCHES_HEAP_BYTES = 8 << 20;
+  /** One batch is being filled and one is on its way, and each takes about twice its bytes. */
+  private static final int HEAP_PER_BATCH_BYTE = 4;
 
   private static final int SHOWN_CHARACTERS = 100;
 
@@ -114,7 +114,7 @@ public final class CopyIn {
                 .toList());
     try (memory;
         Execution execution = new Execution(session, slots, List.of())) {
-      memory.reserve(BATCHES_HEAP_BYTES, "COPY");
+      memory.reserve(HEAP_PER_BATCH_BYTE * RowBatch.fullBytes(execution.shardCount()), "COPY");
       load(records, defaults, execution);
       records.drain();
       return count;

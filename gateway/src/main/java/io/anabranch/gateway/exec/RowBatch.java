@@ -78,11 +78,14 @@ public final class RowBatch {
   }
 
   /**
-   * Returns whether it is worth a request to each shard, yet small enough not to hold up their
-   * other work.
+   * Returns a size that is worth a request to each shard, yet does not hold up their other work.
    */
+  public static long fullBytes(int shardCount) {
+    return Math.min((long) BYTES_PER_SHARD * shardCount, MOST_BYTES);
+  }
+
   public boolean isFull() {
-    return bytes >= Math.min((long) BYTES_PER_SHARD * parts.length, MOST_BYTES);
+    return bytes >= fullBytes(parts.length);
   }
 
   public void add(List<Object> values, long origin) {

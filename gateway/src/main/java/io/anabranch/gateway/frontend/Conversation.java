@@ -75,7 +75,7 @@ final class Conversation implements AutoCloseable {
     }
     session
         .cancellation()
-        .start(type == 'Q' || type == 'E' ? session.settings().statementTimeout() : Duration.ZERO);
+        .start(type == 'E' ? session.settings().statementTimeout() : Duration.ZERO);
     try {
       dispatch(message);
     } catch (FatalException | UncheckedIOException e) {
@@ -159,16 +159,12 @@ final class Conversation implements AutoCloseable {
     }
     for (int i = 0; i < statements.size(); i++) {
       Parsed parsed = statements.get(i);
+      session.cancellation().start(session.settings().statementTimeout());
       if (parsed.parameterCount() > 0) {
         throw new SqlException(
             SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
       }
-      try (Portal portal =
-          new Portal(
-              new PreparedStatement(new SharedStatement(parsed, List.of()), List.of()),
-              List.of(),
-              Formats.TEXT,
-              Formats.TEXT)) {
+      try (Portal portal = cache.portal(parsed, session)) {
         runner.execute(portal, 0, PortalRunner.Description.IF_ROWS, i == statements.size() - 1);
       }
     }
@@ -189,11 +185,14 @@ final class Conversation implements AutoCloseable {
                       () -> SqlException.unsupported("a parameter of the type with OID " + oid)));
     }
     message.expectEnd();
+    // Only the session that brings a statement in is charged for its memory.
+    SharedStatement known = cache.find(session.databaseId(), text, declared);
     objects.prepare(
         name,
-        text.length(),
+        known == null ? text.length() : 0,
         () -> {
-          SharedStatement shared = cache.prepare(session.databaseId(), text, declared);
+          SharedStatement shared =
+              known != null ? known : cache.add(session.databaseId(), text, declared);
           if (shared != null) {
             runner.requireUsable(shared.statement());
           }

@@ -54,10 +54,11 @@ final class Portal implements AutoCloseable {
         continue;
       }
       Type wanted = types.get(i);
-      Type sent = statement.parameterTypes.get(i);
+
       if (!parameterFormats.isBinary(i)) {
         values[i] = TextFormat.parse(wanted, Texts.fromUtf8(raw, 0, raw.length), zone);
       } else {
+        Type sent = statement.parameterTypes.get(i);
         Object value = BinaryFormat.parse(sent, raw);
         values[i] =
             sent.equals(wanted)

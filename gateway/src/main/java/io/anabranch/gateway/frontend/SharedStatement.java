@@ -81,7 +81,7 @@ final class SharedStatement {
     }
   }
 
-  private Planned planOn(Schema schema, Session session) {
+  Planned planOn(Schema schema, Session session) {
     Planned known = planned;
     if (known == null || known.schemaVersion() < schema.version()) {
       int shardCount = session.services().cluster().shardCount();

@@ -4,11 +4,15 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Session;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Write;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The statements that clients have prepared lately, so that preparing one again costs a lookup. */
@@ -16,31 +20,73 @@ public final class StatementCache {
   private static final long TEXT_CHARACTERS = 2 << 20;
   private static final int ENTRY_WEIGHT = 200;
 
-  private record Key(DatabaseId database, String text, List<@Nullable Type> declaredTypes) {}
+  /** The source is a statement's text, or its syntax tree if its literals were lifted. */
+  private record Key(DatabaseId database, Object source, List<@Nullable Type> declaredTypes) {}
 
   private final Cache<Key, SharedStatement> statements =
       CacheBuilder.newBuilder()
           .maximumWeight(TEXT_CHARACTERS)
-          .<Key, SharedStatement>weigher((key, _) -> ENTRY_WEIGHT + key.text().length())
+          .<Key, SharedStatement>weigher(
+              (_, statement) -> ENTRY_WEIGHT + statement.parsed().text().length())
           .build();
 
-  /** Returns null for text that holds no statement. */
-  @Nullable SharedStatement prepare(
-      DatabaseId database, String text, List<@Nullable Type> declaredTypes) {
-    Key key = new Key(database, text, declaredTypes);
-    SharedStatement statement = statements.getIfPresent(key);
-    if (statement == null) {
-      List<Parsed> parsed = Parser.parse(text);
-      if (parsed.isEmpty()) {
-        return null;
-      }
-      if (parsed.size() > 1) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-      }
-      statement = new SharedStatement(parsed.getFirst(), declaredTypes);
+  /** Returns a portal for one statement of a simple query. */
+  Portal portal(Parsed parsed, Session session) {
+    Optional<Literals.Lifted> lifted =
+        parsed.statement() instanceof Query || parsed.statement() instanceof Write
+            ? Literals.lift(parsed.statement(), session.database().schema())
+            : Optional.empty();
+    return lifted
+        .flatMap(shape -> sharedPortal(shape, parsed.text(), session))
+        .orElseGet(() -> textPortal(new SharedStatement(parsed, List.of()), List.of()));
+  }
+
+  /**
+   * Returns nothing if the shape cannot be planned, so that errors speak of the statement as it was
+   * written.
+   */
+  private Optional<Portal> sharedPortal(Literals.Lifted shape, String text, Session session) {
+    Key key = new Key(session.databaseId(), shape.statement(), shape.types());
+    SharedStatement known = statements.getIfPresent(key);
+    SharedStatement statement =
+        known != null
+            ? known
+            : new SharedStatement(
+                new Parsed(shape.statement(), text, shape.values().size()), shape.types());
+    try {
+      statement.planOn(session.database().schema(), session);
+    } catch (SqlException e) {
+      return Optional.empty();
+    }
+    if (known == null) {
       statements.put(key, statement);
     }
+    return Optional.of(textPortal(statement, shape.values()));
+  }
+
+  private static Portal textPortal(SharedStatement statement, List<byte @Nullable []> parameters) {
+    return new Portal(
+        new PreparedStatement(statement, List.of()), parameters, Formats.TEXT, Formats.TEXT);
+  }
+
+  @Nullable SharedStatement find(
+      DatabaseId database, String text, List<@Nullable Type> declaredTypes) {
+    return statements.getIfPresent(new Key(database, text, declaredTypes));
+  }
+
+  /** Returns null for text that holds no statement. */
+  @Nullable SharedStatement add(
+      DatabaseId database, String text, List<@Nullable Type> declaredTypes) {
+    List<Parsed> parsed = Parser.parse(text);
+    if (parsed.isEmpty()) {
+      return null;
+    }
+    if (parsed.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    SharedStatement statement = new SharedStatement(parsed.getFirst(), declaredTypes);
+    statements.put(new Key(database, text, declaredTypes), statement);
     return statement;
   }
 }

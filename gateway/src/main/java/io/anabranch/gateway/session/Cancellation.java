@@ -33,6 +33,7 @@ public final class Cancellation {
   public synchronized void start(Duration limit) {
     running = true;
     checks = 0;
+    stopTimer();
     if (!limit.isZero()) {
       CompletableFuture<Void> timer = scheduler.after(limit);
       timeout = timer;
@@ -43,10 +44,7 @@ public final class Cancellation {
 
   public synchronized void finish() {
     running = false;
-    if (timeout != null) {
-      timeout.cancel(false);
-      timeout = null;
-    }
+    stopTimer();
     if (reason != null) {
       reason = null;
       shards.clearCancel();
@@ -95,6 +93,13 @@ public final class Cancellation {
     check();
     scheduler.await(timer.exceptionally(_ -> null));
     check();
+  }
+
+  private void stopTimer() {
+    if (timeout != null) {
+      timeout.cancel(false);
+      timeout = null;
+    }
   }
 
   private synchronized void expire(long number) {

@@ -73,6 +73,11 @@ final class PendingDdl {
     count(statement.text().length());
     statements.add(statement);
     SchemaEditor.checkSoFar(session.database().refreshSchema(), parsed()).forEach(session::notice);
+    if (statements.size() == 1
+        && statement.statement() instanceof Ddl.CreateTable create
+        && isSkipped(create)) {
+      clear();
+    }
   }
 
   void add(Seed seed) {
@@ -80,13 +85,20 @@ final class PendingDdl {
     seeds.add(seed);
   }
 
+  /** Returns whether the name is sure to stand for a new, empty table once the DDL is applied. */
   boolean creates(RelationName table) {
-    return table.isPublic()
-        && parsed().stream()
-            .anyMatch(statement ->
-                statement instanceof Ddl.CreateTable create
-                    && create.name().name().equals(table.name()))
-        && session.database().schema().findTable(table.name()).isEmpty();
+    boolean created = false;
+    for (Ddl statement : parsed()) {
+      if (statement instanceof Ddl.CreateTable create
+          && create.name().name().equals(table.name())) {
+        created |= !isSkipped(create);
+      } else if (statement instanceof Ddl.DropTable
+          || (statement instanceof Ddl.AlterTable alter
+              && alter.actions().stream().anyMatch(TableAction.RenameTable.class::isInstance))) {
+        created = false;
+      }
+    }
+    return created && table.isPublic();
   }
 
   /** Returns the newest schema, as this DDL will leave it. */
@@ -131,6 +143,11 @@ final class PendingDdl {
         construct + " is not supported",
         null,
         "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
+  }
+
+  private boolean isSkipped(Ddl.CreateTable create) {
+    return create.ifNotExists()
+        && session.database().schema().findTable(create.name().name()).isPresent();
   }
 
   private void count(long added) {

@@ -43,7 +43,7 @@ public enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
   INTERVAL_STYLE("IntervalStyle", "postgres", true, only("postgres")),
   IS_SUPERUSER("is_superuser", "off", true, null),
-  LOCK_TIMEOUT("lock_timeout", "0", false, only("0")),
+  LOCK_TIMEOUT("lock_timeout", "0", false, Setting::time),
   MAX_CONNECTIONS("max_connections", String.valueOf(Limits.CONNECTIONS), false, null),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),

@@ -13,12 +13,14 @@ public final class Settings {
   private final Map<Setting, String> changed;
   private final ZoneId zone;
   private final Duration statementTimeout;
+  private final Duration lockTimeout;
   private final Duration idleInTransactionTimeout;
 
   private Settings(Map<Setting, String> changed) {
     this.changed = changed;
     this.zone = TimeZones.parse(get(Setting.TIME_ZONE));
     this.statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
+    this.lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     this.idleInTransactionTimeout =
         Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
   }
@@ -52,6 +54,11 @@ public final class Settings {
   /** Returns zero for no limit. */
   public Duration idleInTransactionTimeout() {
     return idleInTransactionTimeout;
+  }
+
+  /** Returns zero for no limit. */
+  Duration lockTimeout() {
+    return lockTimeout;
   }
 
   public boolean readOnly() {

@@ -79,6 +79,7 @@ public final class Work {
     this.committed = initial;
     this.lasting = initial;
     this.current = initial;
+    shards.lockTimeout(initial.lockTimeout());
   }
 
   public Status status() {
@@ -92,14 +93,14 @@ public final class Work {
   /** Changes a setting, to its value at connection if none is given. */
   public void set(Setting setting, @Nullable String value, boolean local) {
     String chosen = value == null ? initial.get(setting) : value;
-    current = current.with(setting, chosen);
+    use(current.with(setting, chosen));
     if (!local && setting != Setting.TRANSACTION_READ_ONLY) {
       lasting = lasting.with(setting, chosen);
     }
   }
 
   public void resetSettings() {
-    current = initial;
+    use(initial);
     lasting = initial;
   }
 
@@ -237,7 +238,7 @@ public final class Work {
     wroteRows = false;
     environment = null;
     lasting = committed;
-    current = committed;
+    use(committed);
     endTransaction();
   }
 
@@ -272,7 +273,7 @@ public final class Work {
     undoTo(savepoint.mark());
     ddl.undoTo(savepoint.ddl());
     wroteRows = savepoint.wroteRows();
-    current = savepoint.current();
+    use(savepoint.current());
     lasting = savepoint.lasting();
     status = Status.IN_BLOCK;
   }
@@ -284,6 +285,11 @@ public final class Work {
     if (ending != null) {
       ending.commit();
     }
+  }
+
+  private void use(Settings settings) {
+    current = settings;
+    shards.lockTimeout(settings.lockTimeout());
   }
 
   private void endTransaction() {

@@ -60,10 +60,12 @@ class ClientToolsTest {
                 "-c",
                 "\\copy (SELECT * FROM files ORDER BY k) TO '" + out + "' CSV",
                 "-c",
+                "\\d+ files",
+                "-c",
                 "\\l")
             .succeeded();
     assertThat(out).hasContent("1,\"a,b\"\n2,\n");
-    assertThat(output).contains("COPY 2", " production ");
+    assertThat(output).contains("COPY 2", "Access method: heap", " production ");
     cluster.ok("branch", "create", "listed");
     assertThat(Program.psql(cluster.url("listed"), "-c", "\\l", "-c", "\\dt").succeeded())
         .contains(" listed ", " files ");
@@ -241,6 +243,25 @@ class ClientToolsTest {
     }
   }
 
+  /** The pause is longer than a shard keeps the transactions and scans of a silent gateway. */
+  @Test
+  void aSlowReaderKeepsItsScan() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE slow (k int PRIMARY KEY, pad text)",
+          "INSERT INTO slow SELECT g, repeat('x', 1000) FROM generate_series(1, 15000) g");
+      connection.setAutoCommit(false);
+      try (var select = connection.createStatement()) {
+        select.setFetchSize(100);
+        var result = select.executeQuery("SELECT k, pad FROM slow ORDER BY k");
+        cluster.execute(TestCluster.PRODUCTION, "DELETE FROM slow");
+        Thread.sleep(Duration.ofSeconds(8));
+        assertThat(Sql.rows(result, "k")).hasSize(15_000);
+      }
+    }
+  }
+
   @Test
   void binaryCopyRoundTripsAndALateDuplicateLoadsNothing() throws Exception {
     try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
@@ -282,6 +303,8 @@ class ClientToolsTest {
       first.setAutoCommit(false);
       assertThat(Sql.query(first, take)).containsExactly("1");
       assertThat(Sql.query(second, take)).containsExactly("2");
+      Sql.assertFails(
+          "55P03", "lock", () -> Sql.execute(second, "SET lock_timeout = 50; DELETE FROM jobs"));
       assertThat(Sql.query(first, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("t");
       assertThat(Sql.query(second, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("f");
     }

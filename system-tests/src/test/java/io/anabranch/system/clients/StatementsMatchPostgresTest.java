@@ -36,7 +36,7 @@ class StatementsMatchPostgresTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"queries", "writes", "transactions", "copy", "catalogs"})
+  @ValueSource(strings = {"queries", "keys", "writes", "transactions", "copy", "catalogs"})
   void psqlPrintsTheSame(String script) throws Exception {
     URI production = cluster.url(TestCluster.PRODUCTION);
     assertThat(transcript(production, script))

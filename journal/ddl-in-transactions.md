@@ -1,0 +1,36 @@
+# DDL in a transaction, and Flyway's history
+
+## The problem
+
+Migration tools wrap each migration in a transaction. Here a schema change is a switch that the catalog drives across all shards, and a
+commit of rows is a separate protocol. No step makes the two atomic together.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Commit each DDL statement at once, as MySQL does | Not built: `ROLLBACK` would silently leave half a migration |
+| Give the transaction a private schema on the shards | Not built: a second kind of branch, with its own rewrites, for the length of a transaction |
+| Collect the DDL, apply it as one switch at `COMMIT`, and refuse any use of a table after it | Built first |
+| The same, but allow inserts into tables that the transaction creates | Chosen |
+
+Refusing to mix costs little in principle. A merge carries no rows, so an `UPDATE` in a migration on a branch would give a false sense
+that production had been filled.
+
+## The wrong guess
+
+A trace of `flyway migrate` on an empty database showed only DDL in the transaction that creates the history table, so the third
+option looked enough. It did need a table to exist without a primary key until the end of the transaction, since Flyway adds the key
+with a second statement. But a team that adopts Anabranch has tables already and starts with `flyway baseline`, which also inserts
+a row in that transaction. The test with the real Flyway failed there.
+
+We could have created the table early and dropped it on rollback, but a drop can destroy what another session wrote meanwhile. Instead
+such inserts wait. At `COMMIT` the gateway computes their rows and checks every constraint by itself, which it can because the table has
+no other rows. Then it applies the DDL and writes them. Bad data leaves nothing behind. A crash between the two steps leaves an empty
+table, and the client is told that the outcome is unknown.
+
+## The history table
+
+It is rows, so a merge leaves production's copy without the new migrations, and the next branch would run them again. Carrying the rows
+of one special table would break the promise that a branch's writes never reach production. Flyway can already record migrations without
+running them (`skipExecutingMigrations`), so that is the documented last step, and the test checks that the next branch finds nothing to do.
