@@ -1,20 +1,26 @@
 package io.anabranch.checker.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.workload.Patience;
-import io.anabranch.checker.workload.Tool;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,21 +36,25 @@ final class Cluster implements AutoCloseable {
   /** Below the ports that Linux hands to outgoing connections, and apart from other tests'. */
   private static final int FIRST_LOOPBACK_PORT = 20_100;
 
+  private static final JsonMapper JSON = new JsonMapper();
   private final Path folder;
   private final int shards;
-  private final Tool tool;
+  private final Path launcher;
   private final History history;
   private final @Nullable Network network;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
+  private final Map<String, URI> monitors = new LinkedHashMap<>();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final StringBuilder file = new StringBuilder();
   private int nextPort = FIRST_LOOPBACK_PORT;
 
   /** With a network, each node also gets a file system of its own. */
-  Cluster(Path folder, int shards, Tool tool, History history, @Nullable Network network)
+  Cluster(Path folder, int shards, Path launcher, History history, @Nullable Network network)
       throws IOException {
     this.folder = folder;
     this.shards = shards;
-    this.tool = tool;
+    this.launcher = launcher.toAbsolutePath();
     this.history = history;
     this.network = network;
     Files.createDirectories(folder.resolve("logs"));
@@ -59,10 +69,7 @@ final class Cluster implements AutoCloseable {
       }
     }
     Programs.run(
-        tool.launcher(),
-        "config",
-        "credentials",
-        Files.writeString(folder.resolve("cluster.toml"), file));
+        launcher, "config", "credentials", Files.writeString(folder.resolve("cluster.toml"), file));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
@@ -116,7 +123,7 @@ final class Cluster implements AutoCloseable {
             List<JsonNode> nodes = status();
             down.clear();
             nodes.stream().filter(node -> !node.get("up").asBoolean()).forEach(down::add);
-            return !nodes.isEmpty() && down.isEmpty();
+            return down.isEmpty();
           });
     } catch (Patience.Exhausted e) {
       throw new IllegalStateException(e.getMessage() + ": " + down, e);
@@ -134,7 +141,26 @@ final class Cluster implements AutoCloseable {
   }
 
   private List<JsonNode> status() {
-    return tool.run("status").json().path("nodes").valueStream().toList();
+    return monitors.entrySet().stream()
+        .map(monitor -> status(monitor.getKey(), monitor.getValue()))
+        .toList();
+  }
+
+  /** Asks a node's monitor port, which costs far less than starting the command line. */
+  private JsonNode status(String id, URI monitor) {
+    try {
+      var request =
+          HttpRequest.newBuilder(monitor)
+              .timeout(Duration.ofSeconds(5))
+              .header(
+                  "Authorization",
+                  "Bearer " + Files.readString(folder.resolve("credentials/monitor.token")).strip())
+              .build();
+      return JSON.readTree(
+          http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body());
+    } catch (IOException | CompletionException e) {
+      return JSON.createObjectNode().put("id", id).put("up", false).put("problem", e.toString());
+    }
   }
 
   private static List<Integer> led(JsonNode node) {
@@ -155,9 +181,11 @@ final class Cluster implements AutoCloseable {
       disk.format();
     }
     int port = network != null ? NODE_PORT : freePort();
+    int monitorPort = freePort();
+    monitors.put(id, URI.create("http://" + host + ":" + monitorPort + "/status"));
     file.append(
         "\n[[node]]\nid = '%s'\nrole = '%s'\nzone = '%s'\nhost = '%s'\nport = %d\nmonitor_port = %d\nmemory = '768MB'\ndata_dir = '%s'\n"
-            .formatted(id, role, id, host, port, freePort(), disk.data()));
+            .formatted(id, role, id, host, port, monitorPort, disk.data()));
     if (side != Side.CONTROL) {
       file.append("cluster = '" + side + "'\n");
     }
@@ -166,7 +194,7 @@ final class Cluster implements AutoCloseable {
     }
     words.addAll(
         List.of(
-            tool.launcher().toString(),
+            launcher.toString(),
             "node",
             "--config",
             folder.resolve("cluster.toml").toString(),

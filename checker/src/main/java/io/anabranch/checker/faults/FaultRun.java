@@ -33,7 +33,11 @@ public record FaultRun(Path launcher, Path folder, int shards, long seed, boolea
     try (var history = new History(file);
         var cluster =
             new Cluster(
-                folder.toAbsolutePath(), shards, tool, history, isolated ? new Network() : null)) {
+                folder.toAbsolutePath(),
+                shards,
+                launcher,
+                history,
+                isolated ? new Network() : null)) {
       cluster.recover();
       new ExtraLoad(new Commands(tool, history).url(Event.PRODUCTION)).createTable();
       try (var workload =

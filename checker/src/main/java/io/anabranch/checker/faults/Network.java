@@ -9,11 +9,13 @@ import java.util.stream.Stream;
 
 /**
  * Gives each node a network namespace, with this process's own as the router between them, which
- * can then drop packets silently. Clients are on the router.
+ * can then drop packets silently. Clients are on the router. The addresses are loopback ones,
+ * routed between the namespaces, because a TLS handshake for every command would take most of the
+ * machine.
  */
 final class Network {
   /** Stands for the clients, the command line and every node. */
-  private static final String EVERYONE = "10.77.0.0/16";
+  private static final String EVERYONE = "127.20.0.0/16";
 
   private final List<List<String>> rules = new ArrayList<>();
 
@@ -23,21 +25,23 @@ final class Network {
           "run in new network and mount namespaces, as scripts/faults does");
     }
     Files.writeString(Path.of("/proc/sys/net/ipv4/ip_forward"), "1");
-    Programs.run("ip", "link", "set", "lo", "up");
+    routeLoopback(List.of());
     Programs.run("mount", "--mkdir", "-t", "tmpfs", "none", "/run/netns");
   }
 
   /** Makes the namespace of a node, and returns the node's address. */
   String attach(String id, int number) {
-    String subnet = "10.77." + number + ".";
+    String subnet = "127.20." + number + ".";
     String cable = "node" + number;
     Programs.run("ip", "netns", "add", id);
+    routeLoopback(List.of("ip", "netns", "exec", id));
     Programs.run("ip", "link", "add", cable, "type", "veth", "peer", "name", "eth0", "netns", id);
-    Programs.run("ip", "address", "add", subnet + "1/24", "dev", cable);
+    Programs.run("ip", "address", "add", subnet + "1/24", "scope", "global", "dev", cable);
     Programs.run("ip", "link", "set", cable, "up");
-    Programs.run("ip", "-n", id, "address", "add", subnet + "2/24", "dev", "eth0");
+    Programs.run(
+        "ip", "-n", id, "address", "add", subnet + "2/24", "scope", "global", "dev", "eth0");
     Programs.run("ip", "-n", id, "link", "set", "eth0", "up");
-    Programs.run("ip", "-n", id, "link", "set", "lo", "up");
+
     Programs.run("ip", "-n", id, "route", "add", "default", "via", subnet + "1");
     return subnet + "2";
   }
@@ -73,6 +77,12 @@ final class Network {
   void heal() {
     rules.forEach(rule -> change("delete", rule));
     rules.clear();
+  }
+
+  private static void routeLoopback(List<String> inside) {
+    String script =
+        "echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet && ip link set lo up && ip address delete 127.0.0.1/8 dev lo && ip address add 127.0.0.1/32 dev lo";
+    Programs.run(Stream.concat(inside.stream(), Stream.of("sh", "-c", script)).toArray());
   }
 
   private void drop(String... selector) {

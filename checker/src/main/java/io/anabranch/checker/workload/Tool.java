@@ -35,10 +35,6 @@ public final class Tool {
     this.folder = folder.toAbsolutePath();
   }
 
-  public Path launcher() {
-    return launcher;
-  }
-
   /** Returns the certificate that the servers are checked against. */
   Path authority() {
     return folder.resolve("credentials/ca.pem");

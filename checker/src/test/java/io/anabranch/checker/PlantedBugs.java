@@ -1,0 +1,296 @@
+package io.anabranch.checker;
+
+import io.anabranch.checker.check.Rule;
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Event.Extent;
+import io.anabranch.checker.history.Event.Failure;
+import io.anabranch.checker.history.Event.Outcome;
+import io.anabranch.checker.history.Event.Positions;
+import io.anabranch.checker.history.Event.Read;
+import io.anabranch.checker.history.Event.Write;
+import io.anabranch.checker.history.Row;
+import io.anabranch.checker.history.Row.Account;
+import io.anabranch.checker.history.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Changes a real history as a bug in the product would have. */
+final class PlantedBugs {
+  private final List<Event> events;
+
+  /** Production at rest. */
+  private final Read end;
+
+  PlantedBugs(List<Event> history) {
+    events = new ArrayList<>(history);
+    end = last(Read.class, read -> read.database().equals(Event.PRODUCTION));
+  }
+
+  List<Event> breaking(Rule rule) {
+    Runnable plant =
+        switch (rule) {
+          case NO_WRITE_LOST -> () -> undo(end, lastWrite(write -> write.legs().size() == 1));
+          case NO_ROW_CHANGED ->
+              () ->
+                  changeAccount(
+                      end,
+                      1,
+                      row -> with(row, row.balance(), row.amount() + 1, row.owner(), row.stamp()));
+          case NO_FAILED_WRITE_PRESENT ->
+              () ->
+                  changeWrite(
+                      write -> with(write, write.slowest(), Outcome.FAILED, null, Map.of()));
+          case TRANSACTIONS_ATOMIC -> () -> undo(pausedBranch(), transferIn(pausedBranch()));
+          case TOTALS_CONSERVED ->
+              () ->
+                  changeAccount(
+                      end,
+                      1,
+                      row -> with(row, row.balance() + 1, row.amount(), row.owner(), row.stamp()));
+          case LINEARIZABLE -> this::readStale;
+          case POSITIONS_ORDERED ->
+              () ->
+                  changeWrite(write ->
+                      with(
+                          write,
+                          write.slowest(),
+                          write.outcome(),
+                          null,
+                          Map.of(write.positions().keySet().iterator().next(), 1L)));
+          case BRANCH_EQUALS_MODEL -> this::overstateP;
+          case CUT_KEEPS_ORDER -> this::dropAnEarlierCommit;
+          case P_NEVER_GOES_BACK -> () -> lowerP(report -> report.covers() == 0);
+          case P_CATCHES_UP -> () -> lowerP(report -> report.covers() > 0);
+          case BRANCH_WRITES_STAY ->
+              () ->
+                  changeAccount(
+                      end,
+                      ownWrite().account(),
+                      row -> with(row, row.balance(), row.amount(), ownWrite().id(), row.stamp()));
+          case NO_BRANCH_WRITE_LOST -> this::loseOwnWrite;
+          case ROWS_TRANSLATED -> () -> restamp(end, Row.GENERATIONS);
+          case MERGE_WHOLE_OR_ABSENT, NEVER_OLD_AFTER_NEW -> () -> restamp(end, -1);
+          case BRANCH_KEEPS_ITS_SCHEMA -> () -> restamp(pausedBranch(), 1);
+          case CONFLICT_REFUSED ->
+              () ->
+                  events.add(
+                      new Event.MergeEnded(
+                          Row.GENERATIONS - 1, Long.MAX_VALUE, "merged", true, 1, 0));
+          case VERIFY_FINDS_NOTHING ->
+              () ->
+                  events.add(
+                      new Event.Command(List.of("branch", "verify"), end.span(), 4, true, ""));
+          case NO_WRITE_BLOCKED ->
+              () ->
+                  changeWrite(write ->
+                      with(
+                          write,
+                          new Span(end.span().end(), end.span().end() + 301_000),
+                          write.outcome(),
+                          null,
+                          write.positions()));
+          case ONLY_ALLOWED_ERRORS ->
+              () ->
+                  changeWrite(write ->
+                      with(
+                          write,
+                          write.slowest(),
+                          write.outcome(),
+                          new Failure("XX000", "planted"),
+                          write.positions()));
+          case RECOVERS -> () -> events.add(new Event.Breakdown(end.span().end(), "planted"));
+        };
+    plant.run();
+    return events;
+  }
+
+  private void readStale() {
+    Read read =
+        last(
+            Read.class,
+            candidate ->
+                candidate.extent() == Extent.POINT
+                    && candidate.database().equals(Event.PRODUCTION)
+                    && candidate.rows().getFirst().account() == 1);
+    changeAccount(read, 1, row -> version(1, row.version() / 2));
+  }
+
+  private void overstateP() {
+    Read read = pausedBranch();
+    List<Long> claimed = read.before().stream().map(position -> position + 20).toList();
+    replace(
+        read,
+        new Read(
+            read.database(),
+            read.connection(),
+            read.span(),
+            read.extent(),
+            claimed,
+            claimed,
+            read.rows()));
+  }
+
+  private void dropAnEarlierCommit() {
+    Read read = pausedBranch();
+    Write later = transferIn(read);
+    undo(
+        read,
+        lastWrite(write ->
+            write.connection() == later.connection()
+                && write.id() < later.id()
+                && isOrdinary(write)));
+  }
+
+  private void lowerP(Predicate<Positions> chosen) {
+    Positions report =
+        last(
+            Positions.class,
+            chosen.and(candidate -> !candidate.database().equals(Event.PRODUCTION)));
+    replace(
+        report,
+        new Positions(
+            report.database(),
+            report.span(),
+            report.positions().stream().map(_ -> 1L).toList(),
+            report.covers()));
+  }
+
+  private void loseOwnWrite() {
+    Read read =
+        last(
+            Read.class,
+            candidate ->
+                candidate.extent() == Extent.CUT
+                    && candidate.rows().stream()
+                        .anyMatch(row -> row instanceof Account account && account.owner() != 0));
+    changeRows(
+        read,
+        row ->
+            row instanceof Account account
+                ? with(account, account.balance(), account.amount(), 0, account.stamp())
+                : row);
+  }
+
+  private void restamp(Read read, long change) {
+    changeAccount(
+        read, 1, row -> with(row, row.balance(), row.amount(), row.owner(), row.stamp() + change));
+  }
+
+  /** Makes a read show the first leg's account as it was before the write. */
+  private void undo(Read read, Write write) {
+    long account = write.legs().getFirst().account();
+    long version =
+        write.returned().stream()
+            .filter(row -> row instanceof Account && row.account() == account)
+            .map(row -> ((Account) row).version())
+            .findFirst()
+            .orElseThrow();
+    changeAccount(read, account, _ -> version(account, version - 1));
+  }
+
+  /** Returns the newest sighting of an account at or below a version. */
+  private Account version(long account, long version) {
+    return events.stream()
+        .flatMap(event ->
+            event instanceof Write write && write.outcome() == Outcome.ACKNOWLEDGED
+                ? write.returned().stream()
+                : Stream.empty())
+        .flatMap(row ->
+            row instanceof Account seen && seen.account() == account && seen.version() <= version
+                ? Stream.of(seen)
+                : Stream.empty())
+        .max(Comparator.comparingLong(Account::version))
+        .orElse(new Account(account, 0, 0, 0, "", 0, 0, 0));
+  }
+
+  private Read pausedBranch() {
+    return last(
+        Read.class,
+        read -> read.extent() == Extent.CUT && !read.database().equals(Event.PRODUCTION));
+  }
+
+  private Write transferIn(Read read) {
+    return lastWrite(write ->
+        write.positions().size() == 2
+            && isOrdinary(write)
+            && write.positions().entrySet().stream()
+                .allMatch(at -> at.getValue() <= read.before().get(at.getKey())));
+  }
+
+  /** Branches have their own values for the first accounts. */
+  private static boolean isOrdinary(Write write) {
+    return write.legs().getFirst().account() > 10;
+  }
+
+  private Event.OwnWrite ownWrite() {
+    return last(Event.OwnWrite.class, write -> write.outcome() == Outcome.ACKNOWLEDGED);
+  }
+
+  private Write lastWrite(Predicate<Write> chosen) {
+    return last(Write.class, chosen.and(write -> !write.positions().isEmpty()));
+  }
+
+  private void changeWrite(UnaryOperator<Write> change) {
+    Write write = lastWrite(_ -> true);
+    replace(write, change.apply(write));
+  }
+
+  private void changeAccount(Read read, long id, UnaryOperator<Account> change) {
+    changeRows(
+        read,
+        row ->
+            row instanceof Account account && account.account() == id
+                ? change.apply(account)
+                : row);
+  }
+
+  private void changeRows(Read read, UnaryOperator<Row> change) {
+    replace(
+        read,
+        new Read(
+            read.database(),
+            read.connection(),
+            read.span(),
+            read.extent(),
+            read.before(),
+            read.after(),
+            read.rows().stream().map(change).toList()));
+  }
+
+  private void replace(Event old, Event replacement) {
+    events.set(events.lastIndexOf(old), replacement);
+  }
+
+  private <T extends Event> T last(Class<T> kind, Predicate<T> chosen) {
+    return events.reversed().stream()
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .filter(chosen)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static Account with(Account row, long balance, long amount, long owner, long stamp) {
+    return new Account(
+        row.account(), row.version(), balance, amount, row.trail(), owner, row.epoch(), stamp);
+  }
+
+  private static Write with(
+      Write write, Span slowest, Outcome outcome, Failure failure, Map<Integer, Long> positions) {
+    return new Write(
+        write.id(),
+        write.connection(),
+        write.span(),
+        slowest,
+        write.legs(),
+        outcome,
+        failure,
+        write.returned(),
+        positions);
+  }
+}
