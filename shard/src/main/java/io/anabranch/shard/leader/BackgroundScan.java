@@ -45,7 +45,7 @@ final class BackgroundScan {
     }
     running = true;
     return queue
-        .run(database, scan::next)
+        .run(database, scan)
         .whenComplete((slice, failure) -> {
           running = false;
           more = failure != null || slice.more();

@@ -137,7 +137,7 @@ final class Queries {
     if (statement.arguments().ranges().isEmpty()
         && statement.arguments().keys().size() <= KEYS_READ_ON_LOOP) {
       try (Scan scan = reads.scanHere(statement, compiled, transaction)) {
-        Scan.Slice slice = scan.next();
+        Scan.Slice slice = scan.next(term::nanos);
         if (!slice.more()) {
           return CompletableFuture.completedFuture(pageOf(slice, misfits));
         }

@@ -13,6 +13,7 @@ import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.store.Store;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunningStatement {
   private static final int ROWS_PER_TURN = 128;
+  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MANY_ROWS = 32;
 
   private final Reads reads;
@@ -153,8 +155,9 @@ final class RunningStatement {
   private void workOnItems() {
     RowWork rows = Objects.requireNonNull(work);
     rows.refresh();
+    long start = term.nanos();
     for (int turn = 0; next < items.size() && !rows.satisfied(); turn++) {
-      if (turn == ROWS_PER_TURN) {
+      if (turn == ROWS_PER_TURN || (turn > 0 && term.nanos() - start > TURN_NANOS)) {
         term.later(() -> guarded(this::workOnItems));
         return;
       }

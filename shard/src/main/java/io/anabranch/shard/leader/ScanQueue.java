@@ -1,12 +1,12 @@
 package io.anabranch.shard.leader;
 
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.query.Scan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * Runs scans off the loop. Each database has few slices running at once and the others take turns,
@@ -29,13 +29,13 @@ final class ScanQueue {
   }
 
   /** Completes on the loop, even after the term, so that the scan can be closed. */
-  <T> CompletableFuture<T> run(DatabaseId database, Supplier<T> slice) {
+  CompletableFuture<Scan.Slice> run(DatabaseId database, Scan scan) {
     Line line = lines.computeIfAbsent(database, _ -> new Line());
-    var result = new CompletableFuture<T>();
+    var result = new CompletableFuture<Scan.Slice>();
     line.waiting.add(() ->
         shard
             .scheduler()
-            .offload(slice)
+            .offload(() -> scan.next(shard.scheduler()::nanos))
             .whenCompleteAsync(
                 (value, failure) -> {
                   line.running--;

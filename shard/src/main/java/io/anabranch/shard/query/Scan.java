@@ -6,8 +6,10 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.role.TableReader;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 
 /**
  * A filtered pass over one table, a slice at a time. A slice does bounded work, so that scans take
@@ -21,6 +23,8 @@ public final class Scan implements AutoCloseable {
 
   private static final int SLICE_BYTES = 4 << 20;
   private static final int ROW_COST_BYTES = 64;
+  private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
+  private static final int ROWS_PER_CLOCK_READ = 8;
 
   /** The results of one slice. */
   public record Slice(List<Tuple> results, boolean more) {}
@@ -45,9 +49,14 @@ public final class Scan implements AutoCloseable {
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
   }
 
-  public Slice next() {
+  /** Runs a slice. The clock ends it early if the plan's expressions are costly. */
+  public Slice next(LongSupplier nanos) {
+    long start = nanos.getAsLong();
     long scanned = 0;
-    while (!ended && scanned < SLICE_BYTES && !sink.full()) {
+    for (int count = 1; !ended && scanned < SLICE_BYTES && !sink.full(); count++) {
+      if (count % ROWS_PER_CLOCK_READ == 0 && nanos.getAsLong() - start > SLICE_NANOS) {
+        break;
+      }
       Bytes row = rows.next();
       if (row == null) {
         ended = true;
