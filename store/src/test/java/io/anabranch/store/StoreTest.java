@@ -10,11 +10,14 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.type.Type;
+import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Folders;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -237,11 +240,47 @@ class StoreTest {
       }
     });
     replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
-    Replica.until(() -> replica.ask(s -> s.progress(SHADOW)).phase() == BuildProgress.Phase.FAILED);
-    assertThat(replica.ask(s -> s.progress(SHADOW)).failure()).contains("checksum");
+    assertThat(failureOf(SHADOW)).contains("checksum");
     Failpoints.listen(null);
     replica.store.flush();
     replica.crash();
+    replica.reshape(ALL);
+    checkAll(replica);
+  }
+
+  @Test
+  void readingBackFindsRowsThatWereLostAfterTheScan() {
+    load(3000);
+    Failpoints.listen(point -> {
+      if (point.equals("build.scanned")) {
+        List<Path> files = tables(Folders.list(replica.folder.resolve("builds")).getFirst());
+        Failures.run(() ->
+            Files.copy(files.getFirst(), files.getLast(), StandardCopyOption.REPLACE_EXISTING));
+      }
+    });
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    assertThat(failureOf(SHADOW)).startsWith("the built ");
+  }
+
+  @Test
+  void aSourceThatDiffersFromItsDigestFailsTheBuild() {
+    load(3000);
+    replica.apply(batch -> batch.write(ROOT, rows.firstKey(), rows.lastEntry().getValue(), null));
+    replica.reshape(ALL);
+    assertThat(failureOf(SHADOW)).startsWith("the rows that were scanned");
+  }
+
+  private String failureOf(TreeId tree) {
+    Replica.until(() -> replica.ask(s -> s.progress(tree)).phase() == BuildProgress.Phase.FAILED);
+    return replica.ask(s -> s.progress(tree)).failure();
+  }
+
+  @Test
+  void aTreeMovedToASourceThatIsNotCompleteHereIsBuiltAgain() {
+    load(3000);
+    replica.reshape(
+        Map.of(ROOT, Tables.ROOT, INDEX, Tables.index(ROOT, null, null, true, Tables.C, Tables.B)));
+    replica.await(Set.of(INDEX));
     replica.reshape(ALL);
     checkAll(replica);
   }
@@ -259,7 +298,7 @@ class StoreTest {
   }
 
   private static void damage(Path file) {
-    try (var open = new java.io.RandomAccessFile(file.toFile(), "rw")) {
+    try (var open = new RandomAccessFile(file.toFile(), "rw")) {
       open.seek(20);
       open.writeLong(0x0123456789abcdefL);
     } catch (IOException e) {

@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +32,12 @@ final class Job {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
   /** A commit waits for at most one slice. */
-  private static final int KEYS_PER_SLICE = 32;
+  private static final long SHORTEST_SLICE_NANOS = 150_000;
 
-  private static final long NANOS_PER_SLICE = 150_000;
+  private static final long LONGEST_SLICE_NANOS = 5_000_000;
+
+  /** Ends a slice under a simulated clock too, which stands still. */
+  private static final long LEAST_NANOS_PER_KEY = 4_000;
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -140,14 +143,20 @@ final class Job {
   private void inSlices(Slice slice) {
     for (Optional<Bytes> next = Optional.of(Bytes.EMPTY); next.isPresent(); ) {
       Bytes from = next.get();
-      next = onLoop(() -> Optional.ofNullable(slice.runFrom(from, allowance())));
+      long queued = scheduler.nanos();
+      next = onLoop(() -> Optional.ofNullable(slice.runFrom(from, allowance(queued))));
     }
   }
 
-  private BooleanSupplier allowance() {
-    long end = scheduler.nanos() + NANOS_PER_SLICE;
-    AtomicInteger keys = new AtomicInteger();
-    return () -> keys.incrementAndGet() < KEYS_PER_SLICE && scheduler.nanos() - end < 0;
+  /**
+   * A slice that had to wait for long commits may take longer itself, or a bulk load would starve
+   * it.
+   */
+  private BooleanSupplier allowance(long queued) {
+    long start = scheduler.nanos();
+    long nanos = Math.clamp((start - queued) / 3, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+    AtomicLong least = new AtomicLong();
+    return () -> Math.max(least.addAndGet(LEAST_NANOS_PER_KEY), scheduler.nanos() - start) < nanos;
   }
 
   private <T> T onLoop(Supplier<T> task) {
