@@ -41,6 +41,14 @@ final class CarelessWriter implements AutoCloseable {
             Thread.ofVirtual()::start);
   }
 
+  /** Waits for some more writes, each of which takes a turn. */
+  void letWrite() {
+    for (int turns = 0; turns < 10; turns++) {
+      LockSupport.parkNanos(GAP.toNanos());
+      whileStill(() -> {});
+    }
+  }
+
   void whileStill(Runnable task) {
     turn.lock();
     try {

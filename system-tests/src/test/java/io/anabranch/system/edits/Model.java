@@ -2,12 +2,13 @@ package io.anabranch.system.edits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.api.Diff;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.print.SqlPrinter;
-import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,16 +33,17 @@ final class Model implements AutoCloseable {
   private final TrackedSchema productionSchema = new TrackedSchema();
   private final List<String> productionLog = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
-  private final List<String> story = new ArrayList<>();
+  private final Control control;
   private Session branch;
   private TrackedSchema branchSchema;
 
   /** How much of production's log a paused branch has, or -1. */
   private int pausedAt = -1;
 
-  Model(TestCluster cluster, Oracle oracle) throws SQLException {
+  Model(TestCluster cluster, Oracle oracle) throws SQLException, IOException {
     this.cluster = cluster;
     this.oracle = oracle;
+    this.control = new Control(cluster);
     this.production = new Session(cluster.connect(TestCluster.PRODUCTION));
   }
 
@@ -57,10 +59,6 @@ final class Model implements AutoCloseable {
     return pausedAt >= 0;
   }
 
-  String story() {
-    return String.join("\n", story);
-  }
-
   void define(String ddl) {
     productionSchema.apply(ddl);
     assertThat(write(ddl)).as(ddl).isTrue();
@@ -74,20 +72,20 @@ final class Model implements AutoCloseable {
       productionLog.removeLast();
       return false;
     }
-    story.add("production: " + sql);
+    control.note("production", sql);
     production.execute(sql);
     return true;
   }
 
   void createBranch() throws SQLException {
-    command("branch", "create", BRANCH);
+    control.create(BRANCH);
     branch = new Session(cluster.connect(BRANCH));
     startOver();
   }
 
   void dropBranch() throws SQLException {
     branch.close();
-    command("branch", "drop", BRANCH);
+    control.drop(BRANCH);
   }
 
   /**
@@ -165,26 +163,26 @@ final class Model implements AutoCloseable {
 
   private boolean attemptOnBranch(String sql, String expected) {
     catchUp();
-    story.add("branch: " + sql + " -- " + expected);
+    control.note("branch", sql + " -- " + expected);
     String state = branch.attempt(sql);
     if (!RandomSql.mayFailEitherWay(sql, state, expected)) {
-      assertThat(state).as(this::story).isEqualTo(expected);
+      assertThat(state).as(control::story).isEqualTo(expected);
     }
     return expected.equals(Session.SUCCESS);
   }
 
   void pause() {
-    command("branch", "pause", BRANCH);
+    control.pause(BRANCH);
     pausedAt = productionLog.size();
   }
 
   void resume() {
-    command("branch", "resume", BRANCH);
+    control.resume(BRANCH);
     pausedAt = -1;
   }
 
   void reset() {
-    command("branch", "reset", BRANCH);
+    control.reset(BRANCH);
     steps.removeIf(step -> !step.isEdit());
   }
 
@@ -197,31 +195,31 @@ final class Model implements AutoCloseable {
     Map<String, List<String>> before =
         branchSchema().tables().stream()
             .collect(Collectors.toMap(Table::name, table -> oracle.session().rows(table.name())));
-    command("branch", "create", "other");
+    control.create("other");
     assertThat(oracle.replay(productionLog)).isTrue();
     int known = productionLog.size();
     while (productionLog.size() < known + count) {
       String sql = edits.get();
       if (!productionSchema.departsFromPostgres(sql)
           && oracle.attempt(sql).equals(Session.SUCCESS)) {
-        story.add("other: " + sql);
+        control.note("other", sql);
         cluster.execute("other", sql);
         productionSchema.apply(sql);
         productionLog.add(sql);
       }
     }
-    if (!cluster.ok("diff", "other").get("changes").isEmpty()) {
+    if (!control.diff("other").changes().isEmpty()) {
       merge("other");
     }
-    command("branch", "drop", "other");
+    control.drop("other");
     steps.clear();
-    cluster.run("branch", "wait", BRANCH);
+    control.catchUp(BRANCH);
     if (isPaused()
         || productionLog.stream()
             .skip(known)
             .noneMatch(sql -> sql.matches(".*DROP (COLUMN|TABLE).*"))) {
       before.forEach(
-          (table, rows) -> assertThat(branch.rows(table)).as(this::story).isEqualTo(rows));
+          (table, rows) -> assertThat(branch.rows(table)).as(control::story).isEqualTo(rows));
     }
   }
 
@@ -233,29 +231,23 @@ final class Model implements AutoCloseable {
     if (isPaused()) {
       resume();
     }
-    if (cluster.run("branch", "wait", BRANCH).exitCode() == 0) {
-      command("branch", "verify", BRANCH);
+    if (control.catchUp(BRANCH)) {
+      control.verify(BRANCH);
     }
-    Outcome diff = cluster.run("diff", BRANCH);
-    List<String> edits =
-        diff.json().get("changes").valueStream().map(change -> change.get("sql").asText()).toList();
-    story.add("diff: " + diff.json().get("conflicts") + edits);
-    if (diff.exitCode() != 0) {
-      assertThat(cluster.run("branch", "rebase", BRANCH).exitCode())
-          .as(this::story)
-          .isEqualTo(diff.exitCode())
-          .isEqualTo(3);
-    }
-    if (diff.exitCode() != 0
+    Diff diff = control.diff(BRANCH);
+    List<String> edits = diff.changes().stream().map(Diff.Change::sql).toList();
+    control.note("diff", diff.conflicts() + " " + edits);
+    assertThat(diff.conflicts().isEmpty() || !control.rebase(BRANCH)).as(control::story).isTrue();
+    if (!diff.conflicts().isEmpty()
         || !oracle.replay(Stream.concat(productionLog.stream(), edits.stream()).toList())) {
       dropBranch();
       createBranch();
       return;
     }
     // The model cannot say what the branch's own rows become, and they may not fit.
-    if (cluster.run("branch", "rebase", BRANCH).exitCode() != 0) {
+    if (!control.rebase(BRANCH)) {
       reset();
-      command("branch", "rebase", BRANCH);
+      assertThat(control.rebase(BRANCH)).as(control::story).isTrue();
     }
     reset();
     startOver();
@@ -270,7 +262,7 @@ final class Model implements AutoCloseable {
     if (isPaused()) {
       resume();
     }
-    if (!cluster.ok("diff", BRANCH).get("changes").isEmpty()) {
+    if (!control.diff(BRANCH).changes().isEmpty()) {
       merge(BRANCH);
     }
     checkBranch();
@@ -291,28 +283,26 @@ final class Model implements AutoCloseable {
     catchUp();
     expectBranch();
     check(BRANCH, branch, branchSchema());
-    assertThat(command("branch", "misfits", BRANCH).json().get("misfits"))
-        .as(this::story)
-        .isEmpty();
-    command("branch", "verify", BRANCH);
+    assertThat(control.misfits(BRANCH)).as(control::story).isEmpty();
+    control.verify(BRANCH);
   }
 
   private void check(String database, Session session, Schema schema) {
-    story.add("check " + database);
+    control.note("check", database);
     for (Table table : schema.tables()) {
       assertThat(session.rows(table.name()))
-          .as(() -> story() + " " + table.name())
+          .as(() -> control.story() + " " + table.name())
           .isEqualTo(oracle.session().rows(table.name()));
       table.indexes().stream()
           .flatMap(index -> lookups(table, index))
           .forEach(lookup ->
               assertThat(session.rows(lookup))
-                  .as(() -> story() + " " + lookup)
+                  .as(() -> control.story() + " " + lookup)
                   .isEqualTo(oracle.session().rows(lookup)));
     }
     List<String> expected = oracle.outline();
-    oracle.fresh("printed").execute(cluster.ok("schema", database).get("sql").asText());
-    assertThat(oracle.outline()).as(this::story).containsExactlyInAnyOrderElementsOf(expected);
+    oracle.fresh("printed").execute(control.schema(database));
+    assertThat(oracle.outline()).as(control::story).containsExactlyInAnyOrderElementsOf(expected);
   }
 
   /** Returns reads that an index can answer. */
@@ -334,9 +324,7 @@ final class Model implements AutoCloseable {
   }
 
   private void merge(String name) {
-    for (String step : List.of("request", "approve", "apply")) {
-      command("merge", step, name);
-    }
+    assertThat(control.merge(name)).as(control::story).isTrue();
   }
 
   private void startOver() {
@@ -347,14 +335,12 @@ final class Model implements AutoCloseable {
 
   private void expectBranch() {
     assertThat(oracle.replay(script(isPaused() ? pausedAt : productionLog.size(), true)))
-        .as(this::story)
+        .as(control::story)
         .isTrue();
   }
 
   private void catchUp() {
-    if (!isPaused() && !story.getLast().startsWith("branch")) {
-      command("branch", "wait", BRANCH);
-    }
+    assertThat(isPaused() || control.catchUp(BRANCH)).as(control::story).isTrue();
   }
 
   private List<String> script(int productionStatements, boolean withOwnRows) {
@@ -362,13 +348,6 @@ final class Model implements AutoCloseable {
             productionLog.stream().limit(productionStatements),
             steps.stream().filter(step -> withOwnRows || step.isEdit()).map(Step::sql))
         .toList();
-  }
-
-  private Outcome command(String... arguments) {
-    story.add("$ " + String.join(" ", arguments));
-    Outcome outcome = cluster.run(arguments);
-    assertThat(outcome.exitCode()).as(() -> story() + "\n" + outcome).isZero();
-    return outcome;
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Other seeds: -Danabranch.firstSeed, -Danabranch.lives.
  */
 class RandomBranchesTest {
-  private static final int STEPS = 30;
+  private static final int STEPS = 60;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("anabranch.lives", 3))

@@ -2,17 +2,22 @@ package io.anabranch.system.edits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import io.anabranch.api.Misfits;
 import io.anabranch.base.Bytes;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Values;
+import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,16 +40,15 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomMisfitsTest {
   private static final String BRANCH = "work";
-  private static final int STEPS = 40;
+  private static final int STEPS = 60;
   private static final int PRODUCTION_IDS = 9;
-
-  private final List<String> story = new ArrayList<>();
 
   /** The production rows that the branch has changed or deleted, as table and id. */
   private final Set<List<Object>> hidden = new HashSet<>();
 
   private StoredRows own = new StoredRows(new HashMap<>());
   private TestCluster cluster;
+  private Control control;
   private RandomSql random;
   private Session production;
   private Session branch;
@@ -63,6 +67,7 @@ class RandomMisfitsTest {
   @BeforeEach
   void start() throws Exception {
     cluster = TestCluster.start(2, Integer.getInteger("anabranch.replicas", 1));
+    control = new Control(cluster);
     production = new Session(cluster.connect(TestCluster.PRODUCTION));
   }
 
@@ -76,13 +81,11 @@ class RandomMisfitsTest {
   void showsAndListsEveryRowRightly(int seed) throws Exception {
     random = new RandomSql(seed);
     for (String name : List.of("t1", "t2")) {
-      String sql = note("production", random.createTable(name));
+      String sql = control.note("production", random.createTable(name));
       production.execute(sql);
       productionSchema.apply(sql);
     }
-    command("branch", "create", BRANCH);
-    branch = new Session(cluster.connect(BRANCH));
-    anchorAt(SchemaChange.NONE);
+    createBranch();
     try (var writing =
         new CarelessWriter(
             cluster.connect(TestCluster.PRODUCTION),
@@ -92,15 +95,22 @@ class RandomMisfitsTest {
       writer = writing;
       for (int step = 0; step < STEPS; step++) {
         step();
-        if (step % 2 == 1) {
-          writer.whileStill(this::check);
-        }
+        writer.letWrite();
+        writer.whileStill(this::check);
       }
     }
   }
 
+  private void createBranch() throws SQLException {
+    control.create(BRANCH);
+    branch = new Session(cluster.connect(BRANCH));
+    own = new StoredRows(new HashMap<>());
+    hidden.clear();
+    anchorAt(SchemaChange.NONE);
+  }
+
   private void step() throws SQLException {
-    switch (random.below(14)) {
+    switch (random.below(16)) {
       case 0, 1, 2, 3, 4 -> IntStream.range(0, 3).forEach(_ -> edit());
       case 5, 6, 7 -> IntStream.range(0, 3).forEach(_ -> writeOnBranch());
       case 8 -> {
@@ -111,7 +121,12 @@ class RandomMisfitsTest {
         }
       }
       case 9, 10 -> mergeAnother();
-      case 11 -> rebase();
+      case 11, 14 -> rebase();
+      case 13 -> {
+        if (random.below(4) == 0) {
+          restartBranchShard();
+        }
+      }
       case 12 -> writer.whileStill(this::mergeBranch);
       default -> {
         if (random.below(3) == 0) {
@@ -138,7 +153,7 @@ class RandomMisfitsTest {
     // Rows that the branch inserts have ids that production never uses.
     int id = 1 + random.below(PRODUCTION_IDS + 4);
     String sql = random.write(table, id, id > PRODUCTION_IDS);
-    for (String row : branch.attemptQuery(note("branch", sql + " RETURNING *"))) {
+    for (String row : branch.attemptQuery(control.note("branch", sql + " RETURNING *"))) {
       hidden.add(List.of(table.id(), (long) id));
       Stream<Bytes> others =
           own.of(table.id()).stream().filter(each -> StoredRows.id(table.layout(), each) != id);
@@ -149,32 +164,38 @@ class RandomMisfitsTest {
                       others,
                       sql.startsWith("DELETE")
                           ? Stream.empty()
-                          : Stream.of(StoredRows.parse(table, note("gives", row))))
+                          : Stream.of(StoredRows.parse(table, control.note("gives", row))))
                   .toList());
     }
   }
 
+  private void restartBranchShard() {
+    control.note("kill", "a branch shard");
+    cluster.kill(cluster.leader("branch", random.below(2)));
+    cluster.up();
+  }
+
   private void pause() {
-    command("branch", "pause", BRANCH);
+    control.pause(BRANCH);
     live.read(production);
     paused = live.frozen();
   }
 
   private void resume() {
     if (paused != null) {
-      command("branch", "resume", BRANCH);
+      control.resume(BRANCH);
       paused = null;
     }
   }
 
   private void reset() {
-    command("branch", "reset", BRANCH);
+    control.reset(BRANCH);
     own = new StoredRows(new HashMap<>());
     hidden.clear();
   }
 
   private void mergeAnother() throws SQLException {
-    command("branch", "create", "other");
+    control.create("other");
     TrackedSchema other = productionSchema.fork();
     try (var session = new Session(cluster.connect("other"))) {
       for (int edits = 1 + random.below(3); edits > 0; edits--) {
@@ -188,7 +209,7 @@ class RandomMisfitsTest {
         () -> {
           BranchView before = live.frozen();
           before.read(production);
-          if (merge("other")) {
+          if (control.merge("other")) {
             productionSchema.apply(other.change());
             if (!live.followProduction(other.change()) && held == null) {
               held = before;
@@ -202,7 +223,7 @@ class RandomMisfitsTest {
         writer.whileStill(merge);
       }
     }
-    command("branch", "drop", "other");
+    control.drop("other");
   }
 
   /**
@@ -211,17 +232,7 @@ class RandomMisfitsTest {
    */
   private boolean canMerge(String name, Schema schema) {
     return schema.tables().stream().allMatch(table -> table.primaryKey().columns().size() == 2)
-        && !cluster.run("diff", name).json().get("changes").isEmpty();
-  }
-
-  private boolean merge(String name) {
-    command("merge", "request", name);
-    command("merge", "approve", name);
-    boolean merged = mayBeRefused("merge", "apply", name);
-    if (!merged) {
-      command("merge", "cancel", name);
-    }
-    return merged;
+        && !control.diff(name).changes().isEmpty();
   }
 
   private void mergeBranch() {
@@ -236,29 +247,30 @@ class RandomMisfitsTest {
             .allMatch(change ->
                 !(change instanceof TableChange.Altered altered)
                     || Fit.of(rows.of(change.id()), altered.rows(), altered.after()).isPerfect());
-    assertThat(merge(BRANCH)).as(this::story).isEqualTo(fits);
+    assertThat(control.merge(BRANCH)).as(control::story).isEqualTo(fits);
     if (!fits) {
       return;
     }
     productionSchema.apply(result.forProduction());
-    if (!cluster
-        .ok("schema", BRANCH)
-        .get("sql")
-        .equals(cluster.ok("schema", TestCluster.PRODUCTION).get("sql"))) {
+    if (!control.schema(BRANCH).equals(control.schema(TestCluster.PRODUCTION))) {
       reset();
-      command("branch", "rebase", BRANCH);
+      assertThat(control.rebase(BRANCH)).as(control::story).isTrue();
     }
     carryOwnRows(result.forBranch());
     anchorAt(SchemaChange.NONE);
   }
 
-  private void rebase() {
+  private void rebase() throws SQLException {
     resume();
     MergeResult result = diff();
-    if (mayBeRefused("branch", "rebase", BRANCH)) {
-      assertThat(result.conflicts()).as(this::story).isEmpty();
+    if (control.rebase(BRANCH)) {
+      assertThat(result.conflicts()).as(control::story).isEmpty();
       carryOwnRows(result.forBranch());
       anchorAt(result.forProduction());
+    } else if (!result.isClean()) {
+      branch.close();
+      control.drop(BRANCH);
+      createBranch();
     }
   }
 
@@ -289,11 +301,11 @@ class RandomMisfitsTest {
 
   private void check() {
     if (paused == null) {
-      assertThat(mayBeRefused("branch", "wait", BRANCH)).as(this::story).isEqualTo(held == null);
+      assertThat(control.catchUp(BRANCH)).as(control::story).isEqualTo(held == null);
     }
     live.read(production);
     BranchView view = paused != null ? paused : held != null ? held : live;
-    JsonNode listed = command("branch", "misfits", BRANCH).get("misfits");
+    List<Misfits.Misfit> listed = control.misfits(BRANCH);
     for (Table table : branchSchema.schema().tables()) {
       Fit fit = view.fit(table);
       List<Bytes> rows =
@@ -304,20 +316,21 @@ class RandomMisfitsTest {
                       .map(Map.Entry::getValue))
               .toList();
       assertThat(branch.rows(table.name()))
-          .as(() -> story() + "\nrows of " + table.name())
+          .as(() -> control.story() + "\nrows of " + table.name())
           .isEqualTo(StoredRows.text(table, rows));
+      table.indexes().forEach(index -> checkIndex(table, index, rows));
       view.source(table)
           .filter(_ -> !view.hasLostColumns(table))
           .ifPresent(source -> {
             Set<Long> ids =
-                listed
-                    .valueStream()
-                    .filter(misfit -> misfit.get("table").asText().equals(table.name()))
-                    .map(misfit -> misfit.get("key").path(source.columns().get(1).name()).asLong())
+                listed.stream()
+                    .filter(misfit -> misfit.table().equals(table.name()))
+                    .map(misfit ->
+                        Long.valueOf(misfit.key().get(source.columns().get(1).name()).toString()))
                     .collect(Collectors.toSet());
             assertThat(fit.isListedBy(ids))
                 .as(() ->
-                    story()
+                    control.story()
                         + "\n"
                         + table.name()
                         + " has "
@@ -328,40 +341,44 @@ class RandomMisfitsTest {
                 .isTrue();
           });
     }
-    note("misfits", String.valueOf(listed.size()));
-    command("branch", "verify", BRANCH);
+    control.note("misfits", String.valueOf(listed.size()));
+    control.verify(BRANCH);
+  }
+
+  /** Looks up each value that an index on a plain column should hold. */
+  private void checkIndex(Table table, Index index, List<Bytes> rows) {
+    if (index.predicate() != null
+        || !index.expressions().stream().allMatch(Expr.ColumnRef.class::isInstance)) {
+      return;
+    }
+    Expr column = index.parts().getFirst().value();
+    Evaluator reader = Evaluator.compile(column, table.layout());
+    rows.stream()
+        .map(reader::evaluate)
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(value -> {
+          String lookup =
+              table.name()
+                  + " WHERE "
+                  + SqlPrinter.expression(column, table)
+                  + " = "
+                  + SqlPrinter.expression(Exprs.constant(column.type(), value), table);
+          Stream<Bytes> matching =
+              rows.stream()
+                  .filter(row ->
+                      reader.evaluate(row) != null
+                          && Values.compare(column.type(), reader.evaluate(row), value) == 0);
+          assertThat(branch.rows(lookup))
+              .as(() -> control.story() + "\n" + lookup)
+              .isEqualTo(StoredRows.text(table, matching.toList()));
+        });
   }
 
   private boolean attempt(Session session, String database, String sql) {
     String state = session.attempt(sql);
-    note(database, sql + " -- " + state);
-    assertThat(state).as(this::story).matches("(00|0A|2[23B]|42|55)...");
+    control.note(database, sql + " -- " + state);
+    assertThat(state).as(control::story).matches("(00|0A|2[23B]|42|55)...");
     return state.equals(Session.SUCCESS);
-  }
-
-  private boolean mayBeRefused(String... arguments) {
-    var outcome = cluster.run(arguments);
-    note(
-        "$",
-        String.join(" ", arguments)
-            + (outcome.exitCode() == 0 ? "" : " -> " + outcome.output().strip()));
-    assertThat(outcome.exitCode()).as(this::story).isIn(0, 3);
-    return outcome.exitCode() == 0;
-  }
-
-  private JsonNode command(String... arguments) {
-    note("$", String.join(" ", arguments));
-    var outcome = cluster.run(arguments);
-    assertThat(outcome.exitCode()).as(() -> story() + "\n" + outcome).isZero();
-    return outcome.json();
-  }
-
-  private String note(String who, String what) {
-    story.add(who + " " + what);
-    return what;
-  }
-
-  private String story() {
-    return String.join("\n", story);
   }
 }

@@ -1,0 +1,142 @@
+package io.anabranch.system.edits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Diff;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Misfits;
+import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
+import io.anabranch.api.Verification;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.Secrets;
+import io.anabranch.node.ClusterCredentials;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Drives branches and merges through the HTTP API, which is many times faster than a process for
+ * each command, and keeps the story of a run for its failures.
+ */
+final class Control {
+  private final ApiClient api;
+  private final List<String> story = new ArrayList<>();
+
+  Control(TestCluster cluster) throws IOException {
+    ClusterConfig config = ClusterConfig.read(cluster.folder().resolve(ClusterConfig.FILE_NAME));
+    api =
+        new ApiClient(
+            config.catalogNodes().stream().map(NodeConfig::apiUrl).toList(),
+            Secrets.read(config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN)),
+            null);
+  }
+
+  String story() {
+    return String.join("\n", story);
+  }
+
+  String note(String who, String what) {
+    story.add(who + ": " + what);
+    return what;
+  }
+
+  void create(String branch) {
+    run("create", branch, () -> finish(api.createBranch(branch, false, null)));
+  }
+
+  void drop(String branch) {
+    run("drop", branch, () -> finish(api.dropBranch(branch)));
+  }
+
+  void pause(String branch) {
+    run("pause", branch, () -> finish(api.pauseBranch(branch)));
+  }
+
+  void resume(String branch) {
+    run("resume", branch, () -> finish(api.resumeBranch(branch)));
+  }
+
+  void reset(String branch) {
+    run("reset", branch, () -> finish(api.resetBranch(branch)));
+  }
+
+  boolean rebase(String branch) {
+    return attempt("rebase", branch, () -> finish(api.rebaseBranch(branch)));
+  }
+
+  /** Returns false if the branch is not being fed. */
+  boolean catchUp(String branch) {
+    return attempt("wait", branch, () -> api.waitForBranch(branch));
+  }
+
+  void verify(String branch) {
+    run(
+        "verify",
+        branch,
+        () -> assertThat(api.verify(branch, _ -> {})).as(this::story).matches(Verification::equal));
+  }
+
+  /** Returns false, with the merge cancelled, if production holds a misfit. */
+  boolean merge(String branch) {
+    run(
+        "merge",
+        branch,
+        () -> {
+          api.requestMerge(branch);
+          api.approveMerge(branch, null);
+          api.applyMerge(branch, false);
+        });
+    MergeStatus merge = api.awaitMerge(branch, _ -> {});
+    note("merge", merge.state() + " " + merge.problem());
+    assertThat(merge.state())
+        .as(this::story)
+        .isIn(MergeStatus.State.MERGED, MergeStatus.State.BLOCKED);
+    if (merge.state() == MergeStatus.State.BLOCKED) {
+      run(
+          "cancel",
+          branch,
+          () -> {
+            api.cancelMerge(branch);
+            api.awaitMerge(branch, _ -> {});
+          });
+    }
+    return merge.state() == MergeStatus.State.MERGED;
+  }
+
+  Diff diff(String branch) {
+    return api.diff(branch);
+  }
+
+  String schema(String database) {
+    return api.schema(database).sql();
+  }
+
+  List<Misfits.Misfit> misfits(String branch) {
+    return api.misfits(branch).misfits();
+  }
+
+  private void finish(Operation operation) {
+    api.await(operation, _ -> {});
+  }
+
+  private void run(String command, String branch, Runnable call) {
+    assertThat(attempt(command, branch, call)).as(this::story).isTrue();
+  }
+
+  private boolean attempt(String command, String branch, Runnable call) {
+    note(command, branch);
+    try {
+      call.run();
+      return true;
+    } catch (ApiException e) {
+      note("refused", e.problem().message());
+      assertThat(e.problem().kind()).as(this::story).isEqualTo(Problem.Kind.REFUSED);
+      return false;
+    }
+  }
+}
