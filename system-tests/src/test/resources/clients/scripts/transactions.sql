@@ -57,4 +57,5 @@ CREATE TABLE unseeded (id int PRIMARY KEY, n int GENERATED ALWAYS AS (-id) STORE
 SELECT * FROM unseeded;
 SELECT pg_try_advisory_lock(1), pg_advisory_lock(1), pg_try_advisory_xact_lock(1);
 SELECT pg_advisory_unlock(1), pg_advisory_unlock(1);
+SET client_min_messages = warning;
 CREATE TABLE IF NOT EXISTS seeded (id int PRIMARY KEY) \; UPDATE seeded SET n = 9;
