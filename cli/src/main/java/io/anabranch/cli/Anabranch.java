@@ -95,7 +95,8 @@ final class Anabranch implements CommandContext {
 
   private @Nullable ClusterConfig config;
 
-@Override public boolean json() {
+  @Override
+  public boolean json() {
     return json;
   }
 
@@ -148,8 +149,11 @@ final class Anabranch implements CommandContext {
               + folder()
               + ". Start one with 'anabranch up', or give --dir or --server.");
     }
-    if (config == null) { config = ClusterConfig.read(file); }
-return config; }
+    if (config == null) {
+      config = ClusterConfig.read(file);
+    }
+    return config;
+  }
 
   List<URI> servers() {
     return remote()
@@ -190,7 +194,8 @@ return config; }
     if (isRemote()) {
       return null;
     }
-    return config().catalogNodes().stream().anyMatch(NodeConfig::needsTls) ? Credentials.trusting(config().credentials().resolve(Credentials.AUTHORITY_FILE))
+    return config().catalogNodes().stream().anyMatch(NodeConfig::needsTls)
+        ? Credentials.trusting(config().credentials().resolve(Credentials.AUTHORITY_FILE))
         : null;
   }
 

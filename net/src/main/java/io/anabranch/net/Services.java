@@ -33,7 +33,8 @@ public final class Services {
   public <R, Q extends Request<R>> Transport.Registration serve(
       int group, Class<Q> type, Set<NodeKind> callers, Transport.Handler<Q, R> handler) {
     Wire.prepare(Call.answerType(type));
-return add(handlers,
+    return add(
+        handlers,
         group,
         new Route<>(
             type,
@@ -115,7 +116,7 @@ return add(handlers,
   private static <T> Transport.Registration add(
       Map<Key, Route<T>> routes, int group, Route<T> route) {
     Wire.prepare(route.type);
-var key = new Key(group, Envelope.tagOf(route.type));
+    var key = new Key(group, Envelope.tagOf(route.type));
     Preconditions.checkState(
         routes.putIfAbsent(key, route) == null, "group %s already serves %s", group, route.type);
     return () -> routes.remove(key, route);

@@ -35,7 +35,8 @@ class ModuleBoundariesTest {
           Map.entry("gateway", "base model sql net protocol"),
           Map.entry("api", "base"),
           Map.entry("catalog", "base model sql merge net protocol raft api"),
-          Map.entry("node", "base net protocol raft store shard branching gateway api catalog"),
+          Map.entry(
+              "node", "base model sql net protocol raft store shard branching gateway api catalog"),
           Map.entry("bench", "base model api"),
           Map.entry("cli", "base net api node bench"),
           Map.entry("testkit", "base bench"));

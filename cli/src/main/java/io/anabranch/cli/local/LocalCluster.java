@@ -45,6 +45,10 @@ public final class LocalCluster {
    * Creates the cluster if the folder has none, starts the nodes that are dead, and waits for all.
    */
   public static ClusterStatus up(Path folder, Shape shape) throws IOException {
+    return launch(folder, shape).awaitAll();
+  }
+
+  static LocalCluster launch(Path folder, Shape shape) throws IOException {
     Path file = folder.resolve(ClusterConfig.FILE_NAME);
     if (!Files.exists(file)) {
       requireFreePorts(shape.toFile().resolve(file));
@@ -58,7 +62,11 @@ public final class LocalCluster {
         cluster.startIfDead(node, List.of());
       }
     }
-    return new ClusterStatus(cluster.await(cluster.config.nodes(), ClusterStatus.Node::up));
+    return cluster;
+  }
+
+  ClusterStatus awaitAll() throws IOException {
+    return new ClusterStatus(await(config.nodes(), ClusterStatus.Node::up));
   }
 
   /** Stops the gateways first, so that what they have begun can still finish on the shards. */

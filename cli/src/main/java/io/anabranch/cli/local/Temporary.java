@@ -37,7 +37,7 @@ public final class Temporary implements CommandContext.TemporaryCluster {
               Files.createTempDirectory(
                   Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), "anabranch-"));
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-      LocalCluster.up(cluster.folder, cluster.onFreePorts(shards, replicas, nodes));
+      cluster.launch(cluster.onFreePorts(shards, replicas, nodes)).awaitAll();
       return cluster;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -72,6 +72,11 @@ public final class Temporary implements CommandContext.TemporaryCluster {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Excludes {@link #close}, so that Ctrl-C cannot miss a node that is being started. */
+  private synchronized LocalCluster launch(Shape shape) throws IOException {
+    return LocalCluster.launch(folder, shape);
   }
 
   private Shape onFreePorts(int shards, int replicas, int nodes) throws IOException {

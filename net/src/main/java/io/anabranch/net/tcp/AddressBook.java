@@ -1,10 +1,10 @@
 package io.anabranch.net.tcp;
-import java.util.Objects;
 
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -20,9 +20,11 @@ public final class AddressBook {
 
   /** One generation of a node, and its address. */
   public record Entry(String host, int port, int generation) {
-    public Entry { Objects.checkIndex(port, 1 << 16); }
+    public Entry {
+      Objects.checkIndex(port, 1 << 16);
+    }
 
-InetSocketAddress resolve() {
+    InetSocketAddress resolve() {
       return new InetSocketAddress(host, port);
     }
   }

@@ -4,21 +4,25 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a connection alive, and closes it on an error or on silence. */
 abstract class FrameHandler extends SimpleChannelInboundHandler<Frame> {
-  private String closeReason = "the connection closed";
+  private @Nullable String closeReason;
 
   FrameHandler() {
     super(Frame.class);
   }
 
   final String closeReason() {
-    return closeReason;
+    return closeReason == null ? "the connection closed" : closeReason;
   }
 
   final void close(ChannelHandlerContext context, String reason) {
-    closeReason = reason;
+    // Closing fails the writes that are pending, and those failures are not the cause.
+    if (closeReason == null) {
+      closeReason = reason;
+    }
     context.close();
   }
 

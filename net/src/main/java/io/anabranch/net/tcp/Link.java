@@ -35,14 +35,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The way to one node on one lane: a bounded queue, and a connection that is made on demand. Its state belongs to one network thread.
+ * The way to one node on one lane: a bounded queue, and a connection that is made on demand. Its
+ * state belongs to one network thread.
  */
 final class Link {
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
   private static final long MOST_QUEUED_BYTES = 64 << 20;
   private static final int BYTES_PER_ITEM = 256;
   private static final int KEPT_RETRY_MILLIS = 500;
-private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final long RECONNECT_PAUSE_NANOS = Duration.ofMillis(20).toNanos();
 
   private record Queued(Envelope envelope, @Nullable Call<?> call, @Nullable Future<?> timer) {}
@@ -59,8 +60,8 @@ private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private long lastId;
   private @Nullable Channel channel;
   private boolean connecting;
-private boolean kept;
-private boolean reconnectScheduled;
+  private boolean kept;
+  private boolean reconnectScheduled;
   private long nextConnectNanos = System.nanoTime();
   private String lastFailure = "";
 
@@ -85,18 +86,20 @@ private boolean reconnectScheduled;
   }
 
   void keepConnected() {
-  thread.execute(() -> {
-    kept = true;
-    reconnect();
-  });
-}
+    thread.execute(() -> {
+      kept = true;
+      reconnect();
+    });
+  }
 
-private void reconnect() {
-  reconnectScheduled = false;
-  if (channel == null && !connecting) { connect(); }
-}
+  private void reconnect() {
+    reconnectScheduled = false;
+    if (channel == null && !connecting) {
+      connect();
+    }
+  }
 
-private void enqueue(Envelope envelope, @Nullable Call<?> call, Duration timeout) {
+  private void enqueue(Envelope envelope, @Nullable Call<?> call, Duration timeout) {
     long id = ++lastId;
     Future<?> timer =
         call == null
@@ -146,7 +149,7 @@ private void enqueue(Envelope envelope, @Nullable Call<?> call, Duration timeout
       dropQueued("it is not in the cluster file");
     } else if (System.nanoTime() - nextConnectNanos < 0) {
       dropQueued(lastFailure);
-scheduleReconnect();
+      scheduleReconnect();
     } else {
       connecting = true;
       CompletableFuture.supplyAsync(address.get()::resolve, endpoint.slowWork())
@@ -193,7 +196,7 @@ scheduleReconnect();
     lastFailure = reason;
     nextConnectNanos = System.nanoTime() + (wasOpen ? 0 : RECONNECT_PAUSE_NANOS);
     scheduleReconnect();
-List<Sent> unanswered = List.copyOf(sent.values());
+    List<Sent> unanswered = List.copyOf(sent.values());
     sent.clear();
     dropQueued(reason);
     for (Sent request : unanswered) {
@@ -203,13 +206,13 @@ List<Sent> unanswered = List.copyOf(sent.values());
   }
 
   private void scheduleReconnect() {
-  if (kept && !reconnectScheduled && !thread.isShuttingDown()) {
-    reconnectScheduled = true;
-    thread.schedule(this::reconnect, KEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    if (kept && !reconnectScheduled && !thread.isShuttingDown()) {
+      reconnectScheduled = true;
+      thread.schedule(this::reconnect, KEPT_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
-}
 
-private void dropQueued(String reason) {
+  private void dropQueued(String reason) {
     while (!queued.isEmpty()) {
       drop(queued.pollFirstEntry().getValue(), reason);
     }

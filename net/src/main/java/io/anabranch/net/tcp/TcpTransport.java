@@ -39,7 +39,6 @@ import java.util.stream.Stream;
 public final class TcpTransport extends ServingTransport implements AutoCloseable {
   private record Route(NodeId to, Lane lane) {}
 
-
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
 
@@ -100,8 +99,12 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     }
   }
 
-  /** Connects ahead of need, now and after each loss. That also tells the node where this one is. */
- public void keepConnected(NodeId to, Lane lane) { link(to, lane).keepConnected(); }
+  /**
+   * Connects ahead of need, now and after each loss. That also tells the node where this one is.
+   */
+  public void keepConnected(NodeId to, Lane lane) {
+    link(to, lane).keepConnected();
+  }
 
   @Override
   public NodeKind kind() {

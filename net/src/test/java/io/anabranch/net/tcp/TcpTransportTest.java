@@ -168,32 +168,40 @@ class TcpTransportTest {
     assertThatThrownBy(() -> call(client)).isInstanceOf(CallException.OutcomeUnknown.class);
   }
 
-  @Test void aStuckBulkLaneDelaysNoOtherAndIsBoundedAndGivenUp() throws IOException {
-  var thaw = new CompletableFuture<Done>();
-  var frozen = new CompletableFuture<Done>();
-  server((_, echo) -> {
-    if (echo.lane() == Lane.BULK) {
-      frozen.complete(Done.DONE);
-      thaw.join();
+  @Test
+  void aStuckBulkLaneDelaysNoOtherAndIsBoundedAndGivenUp() throws IOException {
+    var thaw = new CompletableFuture<Done>();
+    var frozen = new CompletableFuture<Done>();
+    server((_, echo) -> {
+      if (echo.lane() == Lane.BULK) {
+        frozen.complete(Done.DONE);
+        thaw.join();
+      }
+      return CompletableFuture.completedFuture(echo.bytes());
+    });
+    var client = client();
+    var large = new Echo(Lane.BULK, Bytes.wrap(new byte[8 << 20]));
+    try {
+      var first = client.call(SERVER, 0, large, PATIENCE);
+      scheduler.await(frozen);
+      var flood =
+          IntStream.range(0, 20).mapToObj(_ -> client.call(SERVER, 0, large, PATIENCE)).toList();
+      assertThatThrownBy(() -> scheduler.await(flood.getLast()))
+          .isInstanceOf(CallException.NotDelivered.class)
+          .hasMessageContaining("too much is queued");
+      assertThat(call(client)).isEqualTo(SMALL.bytes());
+      assertThatThrownBy(() -> scheduler.await(first))
+          .isInstanceOf(CallException.OutcomeUnknown.class)
+          .hasMessageContaining("silent");
+    } finally {
+      thaw.complete(Done.DONE);
     }
-    return CompletableFuture.completedFuture(echo.bytes());
-  });
-  var client = client();
-  var large = new Echo(Lane.BULK, Bytes.wrap(new byte[8 << 20]));
-  try {
-    var first = client.call(SERVER, 0, large, PATIENCE);
-    scheduler.await(frozen);
-    var flood = IntStream.range(0, 20).mapToObj(_ -> client.call(SERVER, 0, large, PATIENCE)).toList();
-    assertThatThrownBy(() -> scheduler.await(flood.getLast())).isInstanceOf(CallException.NotDelivered.class).hasMessageContaining("too much is queued");
-    assertThat(call(client)).isEqualTo(SMALL.bytes());
-    assertThatThrownBy(() -> scheduler.await(first)).isInstanceOf(CallException.OutcomeUnknown.class).hasMessageContaining("silent");
-  } finally {
-    thaw.complete(Done.DONE);
+    assertThat(scheduler.await(client.call(SERVER, 0, new Echo(Lane.BULK, Bytes.EMPTY), PATIENCE)))
+        .isEqualTo(Bytes.EMPTY);
   }
-  assertThat(scheduler.await(client.call(SERVER, 0, new Echo(Lane.BULK, Bytes.EMPTY), PATIENCE))).isEqualTo(Bytes.EMPTY);
-}
 
-@Test void refusesAnotherKindOfNode() throws IOException {
+  @Test
+  void refusesAnotherKindOfNode() throws IOException {
     echoServer();
     var branch = start(CLIENT, NodeKind.BRANCH_GATEWAY, 1);
     assertThatThrownBy(() -> call(branch)).isInstanceOf(CallException.Refused.class);
