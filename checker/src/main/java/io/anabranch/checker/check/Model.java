@@ -19,12 +19,14 @@ final class Model {
   private final List<Timeline> timelines = new ArrayList<>();
   private final Map<Long, Write> writes = new HashMap<>();
   private final Findings findings;
+  private final int idle;
 
   Model(Events events, Findings findings) {
     this.findings = findings;
     Event.Setup setup = events.all(Event.Setup.class).getFirst();
     com.google.common.base.Preconditions.checkArgument(
         setup.format() == Event.Setup.FORMAT, "unknown history format %s", setup.format());
+    idle = setup.idleAccounts();
     setup.shards().forEach(shard -> timelines.add(new Timeline(timelines.size(), shard)));
     events.all(Write.class).forEach(write -> writes.put(write.id(), write));
     for (Events.Sighting sighting : events.sightings()) {
@@ -36,6 +38,10 @@ final class Model {
 
   int accounts() {
     return timelines.size();
+  }
+
+  boolean hasAllIdleAccounts(Row.Idle summary) {
+    return summary.count() == idle && summary.sum() == (2L * accounts() + idle - 1) * idle / 2;
   }
 
   Timeline timeline(long account) {

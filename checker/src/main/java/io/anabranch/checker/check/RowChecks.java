@@ -45,6 +45,7 @@ final class RowChecks {
             switch (row) {
               case Row.Account account -> accounts.put(account.account(), account) == null;
               case Row.Entry entry -> present.add(entry.write());
+              case Row.Idle _ -> true;
             };
         findings.require(once, Rule.NO_ROW_CHANGED, "twice:", row, read);
       }
@@ -53,6 +54,12 @@ final class RowChecks {
           Rule.NO_ROW_CHANGED,
           accounts.size(),
           "accounts in",
+          read);
+      findings.require(
+          read.extent() == Extent.POINT
+              || read.rows().stream().anyMatch(Row.Idle.class::isInstance),
+          Rule.NO_ROW_CHANGED,
+          "no idle accounts in",
           read);
       accounts.values().removeIf(row -> row.owner() != 0);
       accounts.values().forEach(row -> checkVersion(row, read));
@@ -90,6 +97,7 @@ final class RowChecks {
               entries.get(entry.write()) instanceof Life life
                   && life.account() == entry.account()
                   && life.amount() == entry.amount();
+          case Row.Idle idle -> model.hasAllIdleAccounts(idle);
         };
     findings.require(right, Rule.NO_ROW_CHANGED, "no write made", row, source);
   }

@@ -50,6 +50,14 @@ final class SchemaChecks {
           "a wrong stamp:",
           row,
           sighting.source());
+      if (row instanceof Row.Idle idle) {
+        findings.require(
+            Objects.equals(epochs.get(generation), idle.epoch()),
+            Rule.ROWS_TRANSLATED,
+            "a wrong epoch:",
+            row,
+            sighting.source());
+      }
       if (row instanceof Row.Account account) {
         findings.require(
             Objects.equals(epochs.get(generation), account.epoch()),

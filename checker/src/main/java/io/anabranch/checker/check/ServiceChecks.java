@@ -21,7 +21,9 @@ final class ServiceChecks {
    */
   private static final Set<String> FAULT_CLASSES = Set.of("08", "40", "53", "55", "57", "58");
 
+  private static final long LEADER_RETURN_MICROS = 15_000_000;
   private final Events events;
+  private final long began;
   private final Findings findings;
   private final List<Fault> faults;
   private final Map<Integer, Span> swaps = new HashMap<>();
@@ -30,6 +32,7 @@ final class ServiceChecks {
     this.events = events;
     this.findings = findings;
     faults = events.all(Fault.class);
+    began = events.all(Event.Command.class).getFirst().span().start();
     events
         .all(Event.SwapAllowed.class)
         .forEach(swap -> swaps.put(swap.generation(), new Span(swap.time(), Long.MAX_VALUE)));
@@ -126,7 +129,18 @@ final class ServiceChecks {
     if (duringFault(span, database.equals(Event.PRODUCTION))) {
       return FAULT_CLASSES.stream().anyMatch(failure.sqlState()::startsWith);
     }
-    return inTransaction && failure.sqlState().equals("40001") && duringSwap(span);
+    return inTransaction
+        && failure.sqlState().equals("40001")
+        && (duringSwap(span) || leadersMayReturn(span));
+  }
+
+  /**
+   * A shard goes back to its preferred leader after a start or a fault, which ends its open
+   * transactions.
+   */
+  private boolean leadersMayReturn(Span span) {
+    var since = new Span(span.start() - LEADER_RETURN_MICROS, span.end());
+    return since.start() < began || duringFault(since, true);
   }
 
   private boolean duringSwap(Span span) {

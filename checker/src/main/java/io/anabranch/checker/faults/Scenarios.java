@@ -173,10 +173,13 @@ public final class Scenarios {
           stage ->
               stage.aim(
                   aim,
-                  machine ->
-                      System.out.println(
-                          "  damaged files: "
-                              + machine.disk().damage("**/role/**.sst", stage.random()))));
+                  machine -> {
+                    machine.pause();
+                    System.out.println(
+                        "  damaged files: "
+                            + machine.disk().damage("**/role/**.sst", stage.random()));
+                    machine.resume();
+                  }));
     }
   }
 

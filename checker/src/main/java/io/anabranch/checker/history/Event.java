@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Event {
   String PRODUCTION = "production";
 
-  /** The first event: the version of this format, and the shard of each account from 0. */
-  record Setup(int format, List<Integer> shards) implements Event {
+  /**
+   * The first event: the version of this format, the shard of each account from 0, and the number
+   * of idle accounts after those.
+   */
+  record Setup(int format, List<Integer> shards, int idleAccounts) implements Event {
     public static final int FORMAT = 1;
   }
 

@@ -57,6 +57,24 @@ public sealed interface Row {
     }
   }
 
+  /**
+   * A summary of like accounts that no client writes. They make each shard's table large enough to
+   * be built from sorted files.
+   *
+   * @param sum of their numbers
+   */
+  record Idle(long count, long sum, int epoch, long stamp) implements Row {
+    @Override
+    public long account() {
+      return -1;
+    }
+
+    @Override
+    public long basis() {
+      return 0;
+    }
+  }
+
   /** A line of the second table, which one transfer inserts and a later one deletes. */
   record Entry(long account, long write, long amount, long stamp) implements Row {
     @Override

@@ -18,6 +18,7 @@ record Tables(String prefix, int accounts) {
   /** The last accounts are kept for clients that would otherwise block the rest. */
   static final int RESERVED = 32;
 
+  private static final int IDLE_PER_SHARD = 6000;
   private static final int LOAD_BATCH = 500;
   private static final String ACCOUNT_BASIS = "(version + balance)";
 
@@ -30,8 +31,9 @@ record Tables(String prefix, int accounts) {
     return (long) Math.pow(accounts - RESERVED, random.nextDouble());
   }
 
-  /** Creates and fills the tables, and returns the shard of each account. */
-  List<Integer> create(Session session) throws SQLException {
+  /** Creates and fills the tables. */
+  Event.Setup create(Session session) throws SQLException {
+    int idle = IDLE_PER_SHARD * session.positions().size();
     session.execute(
         named(
             "CREATE TABLE @accounts (account bigint PRIMARY KEY, version bigint NOT NULL DEFAULT 0, balance bigint NOT NULL DEFAULT 0, amount integer NOT NULL DEFAULT 0, trail text NOT NULL DEFAULT '', owner bigint NOT NULL DEFAULT 0, epoch integer NOT NULL DEFAULT 0, %s, CONSTRAINT @accounts_0 CHECK (amount <> -%d))"
@@ -42,16 +44,21 @@ record Tables(String prefix, int accounts) {
                 .formatted(stamp("amount", 0))));
     session.execute(named("CREATE INDEX @by_amount_0 ON @accounts (amount)"));
     session.execute(named("CREATE UNIQUE INDEX @by_write ON @entries (write_id, account)"));
-    for (int first = 0; first < accounts; first += LOAD_BATCH) {
+    for (int first = 0; first < accounts + idle; first += LOAD_BATCH) {
       session.execute(
           named("INSERT INTO @accounts (account) VALUES ")
-              + IntStream.range(first, Math.min(accounts, first + LOAD_BATCH))
+              + IntStream.range(first, Math.min(accounts + idle, first + LOAD_BATCH))
                   .mapToObj(id -> "(" + id + ")")
                   .collect(Collectors.joining(",")));
     }
-    return session.query(
-        row -> row.getInt(1),
-        named("SELECT anabranch_shard_of(account) FROM @accounts ORDER BY account"));
+    return new Event.Setup(
+        Event.Setup.FORMAT,
+        session.query(
+            row -> row.getInt(1),
+            named(
+                "SELECT anabranch_shard_of(account) FROM @accounts WHERE account < ? ORDER BY account"),
+            accounts),
+        idle);
   }
 
   /**
@@ -130,6 +137,8 @@ record Tables(String prefix, int accounts) {
 
   /** Reads both tables by primary key, or through their other indexes. */
   List<Row> scan(Session session, boolean byIndex, long millisPerRow) throws SQLException {
+    String where =
+        byIndex ? " WHERE amount >= -" + Row.GENERATIONS + " AND account + 0" : " WHERE account";
     var rows =
         new ArrayList<Row>(
             session.query(
@@ -139,9 +148,16 @@ record Tables(String prefix, int accounts) {
                   }
                   return account(row);
                 },
-                named(
-                    "SELECT * FROM @accounts"
-                        + (byIndex ? " WHERE amount >= -" + Row.GENERATIONS : ""))));
+                named("SELECT * FROM @accounts" + where + " < " + accounts)));
+    rows.addAll(
+        session.query(
+            row -> new Row.Idle(row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4)),
+            named(
+                "SELECT count(*), sum(account), epoch, stamp FROM @accounts"
+                    + where
+                    + " >= "
+                    + accounts
+                    + " GROUP BY epoch, stamp")));
     rows.addAll(
         session.query(
             Tables::entry,

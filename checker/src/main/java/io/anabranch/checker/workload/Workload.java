@@ -32,7 +32,7 @@ public final class Workload implements AutoCloseable {
     var commands = new Commands(tool, history);
     url = commands.url(Event.PRODUCTION);
     try (var session = new Session(url)) {
-      history.add(new Event.Setup(Event.Setup.FORMAT, tables.create(session)));
+      history.add(tables.create(session));
     }
     clients = new Crew(history);
     control = new Crew(history);
