@@ -33,6 +33,12 @@ public final class LatencyLog implements AutoCloseable {
   /** An error counts as a stall: it is recorded as taking at least this long. */
   private static final Duration STALL = Duration.ofSeconds(1);
 
+  /**
+   * The range is fixed: a recorder that resizes under several threads can log an unreadable
+   * interval.
+   */
+  private static final long LONGEST_MICROS = TimeUnit.DAYS.toMicros(1);
+
   private static final int MAX_ERRORS_KEPT = 10;
 
   /** What was timed. A failed request is in its own series and also in ERROR. */
@@ -55,10 +61,10 @@ public final class LatencyLog implements AutoCloseable {
 
   /** Takes the latencies of one kind, from any thread. */
   public final class Series {
-    private final Recorder recorder = new Recorder(SIGNIFICANT_DIGITS);
+    private final Recorder recorder = new Recorder(LONGEST_MICROS, SIGNIFICANT_DIGITS);
 
     public void record(long nanos) {
-      recorder.recordValue(TimeUnit.NANOSECONDS.toMicros(nanos));
+      recorder.recordValue(Math.min(TimeUnit.NANOSECONDS.toMicros(nanos), LONGEST_MICROS));
     }
 
     public void recordError(long nanos, String message) {
