@@ -28,7 +28,8 @@ log showed why: a first write loaded 471 classes on the leader, over half of the
 Initializing the product's classes at start, building the codecs of each request when it is first
 served, and having gateways reconnect before they need to, gave 120 to 280 ms in the best runs and no
 clear gain in the busiest. What is left is linking lambdas and running in the interpreter, which only
-running the code can remove.
+running the code can remove. So a shard node also rehearses leading when it starts, on a throwaway
+shard (`ShardRehearsal`).
 
 ## The command line
 
