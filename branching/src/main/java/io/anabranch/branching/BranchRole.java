@@ -160,8 +160,8 @@ public final class BranchRole implements ShardRole {
   public Set<TreeId> requires(Bytes bytes) {
     MirrorCommand command = MirrorCommand.decode(bytes);
     Set<TreeId> trees = machine().requires(command);
-    if (command instanceof MirrorCommand.AdoptSeed && !trees.isEmpty()) {
-      copier.adoptionDue();
+    if (command instanceof MirrorCommand.AdoptSeed(long generation) && !trees.isEmpty()) {
+      copier.adoptionDue(generation);
     }
     return trees;
   }

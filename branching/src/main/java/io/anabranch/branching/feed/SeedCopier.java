@@ -49,6 +49,7 @@ public final class SeedCopier implements AutoCloseable {
   private @Nullable Copy copy;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
   private boolean swept;
+  private volatile long dueGeneration = -1;
 
   public SeedCopier(ShardHost host, Transport transport, List<NodeId> replicas) {
     this.host = host;
@@ -96,10 +97,8 @@ public final class SeedCopier implements AutoCloseable {
   }
 
   /** Notes that the log has adopted the seed, so that this replica must get it or start afresh. */
-  public void adoptionDue() {
-    if (copy != null) {
-      copy.due = true;
-    }
+  public void adoptionDue(long generation) {
+    dueGeneration = generation;
   }
 
   private void stop(Copy old) {
@@ -171,7 +170,6 @@ public final class SeedCopier implements AutoCloseable {
     volatile long bytes;
     volatile long progressAtNanos = host.scheduler().nanos();
     volatile @Nullable String failure;
-    volatile boolean due;
     volatile boolean stopped;
 
     Copy(MirrorState.Seed seed) {
@@ -257,7 +255,7 @@ public final class SeedCopier implements AutoCloseable {
         LOG.warn("Shard {} cannot copy its seed: {}", host.shard(), cause.toString());
       }
       failure = "cannot copy production's files: " + cause.getMessage();
-      if (due) {
+      if (dueGeneration == seed.generation()) {
         stopped = true;
         host.loop().execute(() -> host.refetch("the files of the mirror's seed are gone"));
       }
