@@ -38,4 +38,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each test class runs clusters of its own, which keep about six cores busy. -->
+          <forkCount>0.17C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
