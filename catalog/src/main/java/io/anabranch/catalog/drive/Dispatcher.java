@@ -95,6 +95,10 @@ public final class Dispatcher {
         leader.board().explain(task, "retrying: " + unreachable.getMessage());
         leader.scheduler().sleep(RETRY_PAUSE);
       } catch (RuntimeException unexpected) {
+        if (!term.isActive()) {
+          // A successor may have finished the task, and dropped what it worked on.
+          break;
+        }
         LOG.error(
             "task {} on {} failed, and will be tried again",
             task.id(),
