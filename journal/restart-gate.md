@@ -44,5 +44,10 @@ These came from trying to write down why it is safe.
   bound. A follower whose log is short but whose state is not now needs no snapshot at all.
 - **A group that never recovered**, in 9 of about 47,000. One counter timed both the leader's silence and the election, so each failed
   attempt made the dead leader look alive, and the replica never asked its peers again.
+- **A false alarm of divergence**, in 1 of 5,000. A crash between installing a snapshot and restarting the log left a state
+  that the log contradicted. The ballot now records the snapshot's position first. Our first guess at this seed, a batch still
+  on its way to the state machine, was wrong, though that race was real and is closed too.
+- **A gap that passed for trimming**, in 1 of 30,000. With the oldest segment's header damaged, recovery kept the later
+  segments, took their base as committed, and won an election with a log that it could neither apply nor pass on.
 - Two failures were the test's own. It let two replicas discard their state 21 ms apart and then wiped the third. And it expected
   a replica that came back by stop token to know of terms in which it had taken no part.

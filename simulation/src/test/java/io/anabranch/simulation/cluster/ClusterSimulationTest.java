@@ -12,11 +12,24 @@ import org.junit.jupiter.api.Test;
  * machines fail. That exercises the schema switch, the cross-shard commit, the cut and the feed.
  */
 class ClusterSimulationTest {
+  private static final int SEEDS_PER_CORE = 64;
   private static final Duration FAULTS_LAST = Duration.ofSeconds(20);
 
   @Test
   void keepsEveryPromiseUnderFaults() {
-    Seeds.run(100, ClusterSimulationTest::play, "merge", "cross-shard commit", "paused branch");
+    Seeds.run(
+        SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors(),
+        ClusterSimulationTest::play,
+        "merge",
+        "cross-shard commit",
+        "paused branch",
+        "merge after an aborted swap",
+        "cancelled merge",
+        "fault at switch",
+        "fault at commit",
+        "fault at cut",
+        "fault at feed",
+        "fault at seed");
   }
 
   private static void play(World world) {

@@ -18,6 +18,12 @@ import java.util.function.Predicate;
 
 /** Crashes, pauses and cuts off machines: at random moments, and at the steps of each protocol. */
 final class Faults {
+  /**
+   * A coordinator that stops here leaves shards armed, so these steps get more than their share.
+   */
+  private static final Set<String> WHILE_ARMED =
+      Set.of("catalog.switch.armed", "catalog.switch.decided");
+
   private final World world;
   private final Cluster cluster;
   private final List<Machine> targets;
@@ -79,7 +85,11 @@ final class Faults {
     }
     int left =
         strikesLeft.computeIfAbsent(
-            step, _ -> world.chance(0.12) ? 1 + world.random().nextInt(2) : 0);
+            step,
+            _ ->
+                world.chance(WHILE_ARMED.contains(step) ? 0.6 : 0.12)
+                    ? 1 + world.random().nextInt(2)
+                    : 0);
     if (!over && left > 0 && world.chance(0.5)) {
       strikesLeft.put(step, left - 1);
       world.count("fault at " + step.substring(0, step.lastIndexOf('.')));

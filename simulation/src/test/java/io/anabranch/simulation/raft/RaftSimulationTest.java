@@ -21,7 +21,7 @@ class RaftSimulationTest {
   @Test
   void keepsEveryAcknowledgedCommandAndRecovers() {
     Seeds.run(
-        2000,
+        10_000,
         world -> world.run(Duration.ofMinutes(5), new Scenario(world)::play),
         "snapshot",
         "old disk",
