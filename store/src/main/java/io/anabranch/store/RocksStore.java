@@ -39,6 +39,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final Sweeper sweeper;
   private final AtomicLong donorCount = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
+  private final AtomicLong flushedAt;
   private final AtomicBoolean flushing = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile long freedLogBytes;
@@ -49,6 +50,7 @@ final class RocksStore implements Store, Ledger.Listener {
     this.rocks = rocks;
     this.shardLoop = shardLoop;
     this.folder = folder;
+    flushedAt = new AtomicLong(storage.workers().scheduler().nanos());
     donors = folder.resolve("donors");
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
@@ -56,7 +58,7 @@ final class RocksStore implements Store, Ledger.Listener {
     builder =
         new Builder(
             rocks, ledger, loop, storage.workers(), storage.tuning(), builds, this::requestSweep);
-    sweeper = new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds);
+    sweeper = new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flush);
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -113,13 +115,19 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void flush() {
-    unflushedBytes.set(0);
+    paceCompaction();
     ChangeLog log = ledger.header().log();
     freedLogBytes = log.trimmedBytes();
     rocks.paceDeletion();
     rocks.families().flush();
     // Only now can no restart come back to a log that holds them.
     rocks.deleteFiles(Space.LOG, log.trimmed());
+  }
+
+  private void paceCompaction() {
+    long now = storage.workers().scheduler().nanos();
+    long nanos = Math.max(1, now - flushedAt.getAndSet(now));
+    rocks.paceCompaction(unflushedBytes.getAndSet(0) * 1e9 / nanos);
   }
 
   @Override
@@ -206,6 +214,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public long checkpoint(Path target) {
+    paceCompaction();
     rocks.checkpoint(target);
     return Header.decode(Rocks.peek(target, storage.tuning(), Space.HEADER, Bytes.EMPTY))
         .appliedIndex();
@@ -213,6 +222,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public Map<Bytes, Bytes> export(Path target, List<Bytes> metaKeys) {
+    paceCompaction();
     rocks.checkpoint(target);
     return RocksDonor.prune(target, storage.tuning(), metaKeys);
   }

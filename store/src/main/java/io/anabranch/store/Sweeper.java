@@ -39,10 +39,19 @@ final class Sweeper {
   private final Loop loop;
   private final Workers workers;
   private final Path builds;
+  private final Runnable flush;
   private boolean busy;
   private boolean wanted;
 
-  Sweeper(Rocks rocks, Ledger ledger, Builder builder, Loop loop, Workers workers, Path builds) {
+  Sweeper(
+      Rocks rocks,
+      Ledger ledger,
+      Builder builder,
+      Loop loop,
+      Workers workers,
+      Path builds,
+      Runnable flush) {
+    this.flush = flush;
     this.rocks = rocks;
     this.ledger = ledger;
     this.builder = builder;
@@ -93,7 +102,7 @@ final class Sweeper {
 
   private boolean sweep(Census census) {
     // A restart must not come back to a shape that uses what is deleted.
-    workers.runChore(rocks.families()::flush);
+    workers.runChore(flush);
     workers.runChore(() ->
         rocks.call(_ -> {
           deleteFolders(census);

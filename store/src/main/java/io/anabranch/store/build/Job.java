@@ -4,10 +4,12 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.BuildProgress;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Spaces;
@@ -38,6 +40,8 @@ final class Job {
 
   /** Ends a slice under a simulated clock too, which stands still. */
   private static final long LEAST_NANOS_PER_KEY = 4_000;
+
+  private static final int RANGES_WORTH_KEEPING = 16;
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -122,7 +126,11 @@ final class Job {
 
   private Build bulkLoad() {
     // Finished ranges are of use after a crash only if the build that they belong to survives it.
-    crew.workers().runChore(rocks.families()::flush);
+    // A short build is cheaper to repeat.
+    if (crew.workers().chore(this::sourceBytes)
+        > RANGES_WORTH_KEEPING * crew.workers().leastRangeBytes()) {
+      crew.workers().runChore(rocks.families()::flush);
+    }
     BulkLoad load = new BulkLoad(rocks, start, workshop, crew, meter);
     Product product = load.write();
     long family = crew.workers().chore(rocks.families()::create);
@@ -133,6 +141,12 @@ final class Job {
       return onLoop(() -> ledger.load(start, spaces, tallies));
     } finally {
       rocks.families().settle(family);
+    }
+  }
+
+  private long sourceBytes() {
+    try (View _ = crew.view()) {
+      return rocks.size(start.input().live(), KeyRange.ALL);
     }
   }
 

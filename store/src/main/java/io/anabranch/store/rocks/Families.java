@@ -132,7 +132,7 @@ public final class Families {
       try (FlushOptions options =
           new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
         synchronized (this) {
-          db.flush(options, List.copyOf(handles.values()));
+          rocks.throttle().lifted(() -> db.flush(options, List.copyOf(handles.values())));
         }
       }
     });

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,7 @@ public final class Rocks implements AutoCloseable {
   private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
   private final CompactRangeOptions compaction =
       own(new CompactRangeOptions()).setExclusiveManualCompaction(false);
+  private final Throttle throttle = new Throttle();
   private final Trash trash;
   private final RocksDB database;
   private final Families families;
@@ -63,9 +65,9 @@ public final class Rocks implements AutoCloseable {
     try {
       DBOptions options = own(tuning.database());
       trash = new Trash(folder);
-      owned.add(trash.manager());
+      Collections.addAll(owned, trash.manager(), throttle.limiter());
       if (use == Use.SERVE) {
-        options.setSstFileManager(trash.manager());
+        options.setSstFileManager(trash.manager()).setRateLimiter(throttle.limiter());
       }
       List<Long> numbers = familiesIn(folder);
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -187,6 +189,15 @@ public final class Rocks implements AutoCloseable {
     run(_ -> trash.adjustPace());
   }
 
+  /** Sets the speed of compactions from the recent rate of writes. */
+  public void paceCompaction(double writtenBytesPerSecond) {
+    run(_ -> throttle.followWrites(writtenBytesPerSecond));
+  }
+
+  Throttle throttle() {
+    return throttle;
+  }
+
   public View view() {
     return call(db -> {
       View view = new View(db, families, views::remove);
@@ -268,7 +279,7 @@ public final class Rocks implements AutoCloseable {
     Folders.create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
     run(db -> {
       try (Checkpoint checkpoint = Checkpoint.create(db)) {
-        checkpoint.createCheckpoint(folder.toString());
+        throttle.lifted(() -> checkpoint.createCheckpoint(folder.toString()));
       }
     });
   }
