@@ -103,6 +103,17 @@ final class PlantedBugs {
                           write.outcome(),
                           new Failure("XX000", "planted"),
                           write.positions()));
+          case FAILOVER_GIVES_NO_ERROR ->
+              () ->
+                  events.add(
+                      new Event.OwnWrite(
+                          "planted",
+                          0,
+                          1,
+                          end.span(),
+                          Outcome.FAILED,
+                          new Failure("40001", "planted"),
+                          List.of()));
           case RECOVERS -> () -> events.add(new Event.Breakdown(end.span().end(), "planted"));
         };
     plant.run();

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What production must have held at every moment. The values come from what clients sent; only the
@@ -32,6 +31,7 @@ final class Model {
     for (Events.Sighting sighting : events.sightings()) {
       sighting.accounts().forEach(row -> learn(row, sighting));
     }
+    writes.values().forEach(this::showAllLegsAtOnce);
     timelines.forEach(timeline -> timeline.replay(findings));
     writes.values().forEach(this::checkOutcome);
   }
@@ -46,10 +46,6 @@ final class Model {
 
   Timeline timeline(long account) {
     return timelines.get(Math.toIntExact(account));
-  }
-
-  @Nullable Write write(long id) {
-    return writes.get(id);
   }
 
   /** Returns the writes that took effect, in the order in which they were sent. */
@@ -82,6 +78,21 @@ final class Model {
         timeline.learn(version, write, findings);
       }
       version--;
+    }
+  }
+
+  /** Once any part of a transaction has been seen, later statements must see all of it. */
+  private void showAllLegsAtOnce(Write write) {
+    long seen =
+        write.legs().stream()
+            .mapToLong(leg -> timeline(leg.account()).firstSeen(write))
+            .min()
+            .orElseThrow();
+    for (Event.Leg leg : write.legs()) {
+      Long version = timeline(leg.account()).versionOf(write);
+      if (version != null) {
+        timeline(leg.account()).seenInProduction(version, seen);
+      }
     }
   }
 

@@ -35,6 +35,8 @@ public enum Rule {
   /** Without a fault in production, no statement of a write takes over 300 ms. */
   NO_WRITE_BLOCKED,
   ONLY_ALLOWED_ERRORS,
+  /** Outside a transaction, a client sees delay and no error. */
+  FAILOVER_GIVES_NO_ERROR,
   /** No node dies by itself, and all work goes on after a fault without an operator. */
   RECOVERS
 }

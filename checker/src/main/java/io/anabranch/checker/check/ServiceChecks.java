@@ -22,6 +22,10 @@ final class ServiceChecks {
   private static final Set<String> FAULT_CLASSES = Set.of("08", "40", "53", "55", "57", "58");
 
   private static final long LEADER_RETURN_MICROS = 15_000_000;
+
+  /** The gateway tries for 20 seconds, and may skip a last attempt that would not fit. */
+  private static final long RETRY_MILLIS = 19_000;
+
   private final Events events;
   private final long began;
   private final Findings findings;
@@ -55,6 +59,10 @@ final class ServiceChecks {
                     Event.PRODUCTION, write.span(), misfit || write.legs().size() > 1, failure),
             Rule.ONLY_ALLOWED_ERRORS,
             write);
+        findings.require(
+            misfit || write.legs().size() > 1 || mayOutlastFailover(write.span(), failure),
+            Rule.FAILOVER_GIVES_NO_ERROR,
+            write);
       }
     }
     for (var write : events.all(Event.OwnWrite.class)) {
@@ -62,6 +70,12 @@ final class ServiceChecks {
           write.failure() == null
               || allowed(write.database(), write.span(), false, write.failure()),
           Rule.ONLY_ALLOWED_ERRORS,
+          write);
+    }
+    for (var write : events.all(Event.OwnWrite.class)) {
+      findings.require(
+          write.failure() == null || mayOutlastFailover(write.span(), write.failure()),
+          Rule.FAILOVER_GIVES_NO_ERROR,
           write);
     }
     for (var read : events.all(Event.ReadFailed.class)) {
@@ -141,6 +155,18 @@ final class ServiceChecks {
   private boolean leadersMayReturn(Span span) {
     var since = new Span(span.start() - LEADER_RETURN_MICROS, span.end());
     return since.start() < began || duringFault(since, true);
+  }
+
+  /**
+   * A lone statement fails only with its gateway, at a limit, or after the gateway's long retry.
+   */
+  private boolean mayOutlastFailover(Span span, Failure failure) {
+    return span.millis() >= RETRY_MILLIS
+        || failure.sqlState().startsWith("53")
+        || faults.stream()
+            .anyMatch(fault ->
+                fault.span().overlaps(span)
+                    && (fault.target().isEmpty() || fault.target().contains("gateway")));
   }
 
   private boolean duringSwap(Span span) {

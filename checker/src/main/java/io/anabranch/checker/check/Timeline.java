@@ -68,6 +68,10 @@ final class Timeline {
     firstSeen.merge(version, time, Math::min);
   }
 
+  long firstSeen(Write write) {
+    return firstSeen.getOrDefault(versions.getOrDefault(write.id(), -1L), Long.MAX_VALUE);
+  }
+
   /** Replays the writes, once all are known. */
   void replay(Findings findings) {
     long newest = writers.isEmpty() ? 0 : writers.lastKey();

@@ -145,6 +145,13 @@ public final class Scenarios {
           machine.kill();
           machine.disk().damage("**.segment", stage.random());
         });
+    onEach(
+        Role.withDisks().stream().filter(role -> role.side() != Side.CONTROL).toList(),
+        "damaged tables on",
+        (stage, machine) -> {
+          machine.kill();
+          machine.disk().damage("**/store-*/*.sst", stage.random());
+        });
     for (Side side : Side.values()) {
       add(
           "power loss on all of " + side,
