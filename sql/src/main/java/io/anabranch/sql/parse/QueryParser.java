@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads queries, and the clauses that they share with other statements. */
 final class QueryParser {
+  private static final String UNNAMED = "unnamed_subquery";
+
   private final Tokens in;
   private final TermParser terms;
 
@@ -81,7 +83,7 @@ final class QueryParser {
       throw SqlException.unsupported("a write in or after WITH");
     }
     if (in.at("(")) {
-      return allOf(new FromQuery(in.parenthesized(this::query), "", List.of()));
+      return allOf(new FromQuery(in.parenthesized(this::query), UNNAMED, List.of()));
     }
     if (in.accept("values")) {
       return allOf(new FromValues(rows()));
@@ -246,7 +248,7 @@ final class QueryParser {
     if (in.at("(")) {
       Source inside =
           in.parenthesized(
-              () -> isNext(in) ? new FromQuery(query(), "", List.of()) : joinedWith(source()));
+              () -> isNext(in) ? new FromQuery(query(), UNNAMED, List.of()) : joinedWith(source()));
       return inside instanceof FromQuery query
           ? new FromQuery(query.query(), alias(query.alias()), in.optionalNames())
           : inside;

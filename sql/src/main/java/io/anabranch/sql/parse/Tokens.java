@@ -191,6 +191,9 @@ final class Tokens {
   <T> T parenthesized(Supplier<T> inside) {
     expect("(");
     T result = nested(inside);
+    if (at("union")) {
+      throw SqlException.unsupported("a subquery that starts with parentheses before its UNION");
+    }
     expect(")");
     return result;
   }

@@ -57,7 +57,11 @@ final class TypeParser {
     String text = in.string();
     if (type.name().equals("interval")
         && in.atAny("year", "month", "day", "hour", "minute", "second")) {
-      throw SqlException.unsupported("a unit after an interval's string");
+      String unit = in.next().value();
+      if (!text.matches("-?\\d+") || in.atAny("to", "(")) {
+        throw SqlException.unsupported("a unit after an interval that is not one whole number");
+      }
+      text += " " + unit;
     }
     return new Term.Cast(new Term.Text(text), type);
   }

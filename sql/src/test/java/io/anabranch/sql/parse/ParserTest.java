@@ -28,6 +28,7 @@ class ParserTest {
           a NOT IN (1, 2) == NOT (a IN (1, 2))
           -1::text == -(1::text)
           a<-1 == a < (-1)
+          interval '3' day == '3 day'::interval
           a != b == a <> b
           CASE a WHEN 1 THEN 2 END == CASE WHEN a = 1 THEN 2 ELSE NULL END
           CAST(a AS double precision) == a::float8
@@ -64,6 +65,7 @@ class ParserTest {
           ALTER TABLE t OWNER TO u | OWNER
           SELECT DISTINCT ON (a) a FROM t | DISTINCT ON
           SELECT a FROM t EXCEPT SELECT 1 | EXCEPT
+          SELECT * FROM ((SELECT 1) UNION SELECT 2) u | UNION
           UPDATE t SET a = 1 FROM u | UPDATE ... FROM
           COPY t FROM '/etc/passwd' | file
           COMMIT AND CHAIN | AND CHAIN

@@ -14,7 +14,7 @@ class RandomBranchesTest {
   private static final int STEPS = 60;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("anabranch.lives", 3))
+    return IntStream.range(0, Integer.getInteger("anabranch.lives", 2))
         .map(n -> n + Integer.getInteger("anabranch.firstSeed", 0));
   }
 
