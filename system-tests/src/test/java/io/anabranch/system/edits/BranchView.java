@@ -17,6 +17,7 @@ import java.util.Set;
 final class BranchView {
   private final Map<TableId, RowMapping> mappings = new HashMap<>();
   private final Set<TableId> withLostColumns = new HashSet<>();
+  private final Set<TableId> rewritten = new HashSet<>();
   private Schema production;
   private StoredRows rows = new StoredRows(Map.of());
 
@@ -45,6 +46,10 @@ final class BranchView {
     return production.findTable(table.id());
   }
 
+  boolean canBeFed() {
+    return rewritten.isEmpty();
+  }
+
   boolean hasLostColumns(Table table) {
     return withLostColumns.contains(table.id());
   }
@@ -57,6 +62,9 @@ final class BranchView {
 
   void followBranch(SchemaChange edits) {
     for (TableChange edit : edits.tables()) {
+      if (edit instanceof TableChange.Dropped) {
+        rewritten.remove(edit.id());
+      }
       mappings.computeIfPresent(
           edit.id(),
           (_, mapping) ->
@@ -79,7 +87,10 @@ final class BranchView {
         inverse
             .filter(back -> !back.lost().isEmpty())
             .ifPresent(_ -> withLostColumns.add(change.id()));
-        undone &= inverse.isPresent();
+        if (inverse.isEmpty()) {
+          rewritten.add(change.id());
+          undone = false;
+        }
       }
     }
     return undone;

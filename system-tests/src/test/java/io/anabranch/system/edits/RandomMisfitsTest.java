@@ -145,6 +145,9 @@ class RandomMisfitsTest {
       Stream.of(live, paused, held)
           .filter(Objects::nonNull)
           .forEach(view -> view.followBranch(change));
+      if (live.canBeFed()) {
+        held = null;
+      }
     }
   }
 
@@ -212,7 +215,8 @@ class RandomMisfitsTest {
           if (control.merge("other")) {
             productionSchema.apply(other.change());
             if (!live.followProduction(other.change()) && held == null) {
-              held = before;
+              // A paused branch has no log to go forward by, and so holds at its pause.
+              held = paused == null ? before : paused.frozen();
             }
           }
         };
