@@ -15,8 +15,10 @@ import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
+import io.anabranch.shard.leader.DiskWatch;
 import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.leader.LocalShard;
+import io.anabranch.shard.leader.PeerRequests;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Applier;
@@ -27,6 +29,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -39,6 +42,7 @@ import org.slf4j.LoggerFactory;
 /** One replica's parts, as its role and its leader reach them. */
 final class Replica implements ShardHost, LocalShard {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final Duration DISK_WATCH_INTERVAL = Duration.ofMillis(500);
 
   private final ShardConfig config;
   private final Transport transport;
@@ -49,6 +53,7 @@ final class Replica implements ShardHost, LocalShard {
   private final ShardState state = new ShardState();
   private final TreeDigests digests = new TreeDigests();
   private final ShardMachine machine;
+  private final DiskWatch disks;
   private volatile Store store;
   private volatile @Nullable RaftGroup<Long> raft;
   private volatile @Nullable Leader leader;
@@ -70,6 +75,7 @@ final class Replica implements ShardHost, LocalShard {
         config.replicas().get(config.shard()).stream()
             .filter(member -> !member.equals(transport.self()))
             .toList();
+    this.disks = new DiskWatch(peers.size() + 1);
     this.store = folders.open();
     this.machine = new ShardMachine(this, folders);
   }
@@ -79,6 +85,7 @@ final class Replica implements ShardHost, LocalShard {
     role = roles.apply(this);
     applier = new Applier(state, role, digests);
     load();
+    watchDisk();
     var raftConfig =
         new RaftConfig(
             config.folder().resolve("raft"),
@@ -88,6 +95,14 @@ final class Replica implements ShardHost, LocalShard {
             config.preferredLeader(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
+  }
+
+  private void watchDisk() {
+    disks.look(store.freeDiskBytes());
+    if (disks.isShort()) {
+      peers.forEach(peer -> transport.send(peer, shard(), new PeerRequests.ShortOfDisk()));
+    }
+    loop.schedule(DISK_WATCH_INTERVAL, this::watchDisk);
   }
 
   void load() {
@@ -167,6 +182,11 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public ShardState state() {
     return state;
+  }
+
+  @Override
+  public DiskWatch disks() {
+    return disks;
   }
 
   @Override

@@ -144,6 +144,10 @@ final class ShardMachine implements StateMachine<Long> {
     proposals.clear();
   }
 
+  public boolean shortOfDisk() {
+    return replica.disks().isShort();
+  }
+
   @Override
   public long durableIndex() {
     return replica.store().durableIndex();

@@ -134,6 +134,12 @@ public final class ShardServer implements AutoCloseable {
     registrations.add(
         transport.receive(
             group,
+            PeerRequests.ShortOfDisk.class,
+            peers,
+            (peer, _) -> loop.execute(() -> replica.disks().peerIsShort(peer.id()))));
+    registrations.add(
+        transport.receive(
+            group,
             PeerRequests.Pressure.class,
             peers,
             (_, pressure) -> loop.execute(() -> replica.store().reportPressure(pressure.ratio()))));

@@ -21,11 +21,6 @@ final class Committer {
   /** Past this, commits wait for the log to catch up. */
   private static final long MAX_BYTES_IN_FLIGHT = 32 << 20;
 
-  /** The room that is kept for the log, for compaction, and for deleting. */
-  private static final long RESERVED_DISK_BYTES = 256 << 20;
-
-  private static final int DISK_CHECK_TICKS = 5;
-
   /** A larger commit is no hot row's, and says nothing of the latency that others see. */
   private static final int SMALL_COMMIT_ROWS = 64;
 
@@ -34,8 +29,6 @@ final class Committer {
   private final Gates gates;
   private final Cuts cuts;
   private final PressureMeter pressure;
-  private long freeDiskBytes;
-  private long ticks;
 
   Committer(Term term, Transactions transactions, Gates gates, Cuts cuts, PressureMeter pressure) {
     this.term = term;
@@ -43,7 +36,6 @@ final class Committer {
     this.gates = gates;
     this.cuts = cuts;
     this.pressure = pressure;
-    this.freeDiskBytes = term.shard().store().freeDiskBytes();
   }
 
   /**
@@ -104,12 +96,6 @@ final class Committer {
         });
   }
 
-  void tick() {
-    if (++ticks % DISK_CHECK_TICKS == 0) {
-      freeDiskBytes = term.shard().store().freeDiskBytes();
-    }
-  }
-
   /** Any wait starts the checks over, since the log must take what was checked in the same task. */
   private CompletableFuture<Long> whenAdmitted(
       ShardTransaction transaction,
@@ -154,18 +140,15 @@ final class Committer {
 
   private void requireRoom(ShardTransaction transaction, List<RowChange> changes) {
     long bytes = transaction.writes.bytes();
-    long reserve =
-        changes.stream().allMatch(change -> change.after() == null)
-            ? RESERVED_DISK_BYTES / 2
-            : RESERVED_DISK_BYTES;
-    if (!changes.isEmpty() && freeDiskBytes - bytes < reserve) {
+    boolean onlyDeletes = changes.stream().allMatch(change -> change.after() == null);
+    if (!changes.isEmpty() && !term.shard().disks().admits(bytes, onlyDeletes)) {
       throw new SqlException(
           SqlState.DISK_FULL,
-          "the disk of shard " + term.shard().shard() + " is nearly full",
-          (freeDiskBytes >> 20) + " MB are free.",
+          "the disks of shard " + term.shard().shard() + " are nearly full",
+          null,
           "Free some disk on the shard's nodes. Reads still work.");
     }
-    if (changes.stream().anyMatch(change -> change.after() != null)) {
+    if (!onlyDeletes) {
       term.shard().role().admit(transaction.database, bytes);
     }
   }

@@ -37,7 +37,7 @@ public final class Leader {
 
   private final Reads reads;
   private final Drain drain;
-  private final Committer committer;
+
   private final PressureMeter pressure;
   private final ReplicaSurvey survey;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
@@ -53,7 +53,7 @@ public final class Leader {
     survey = new ReplicaSurvey(term);
     reads = new Reads(term, transactions, gates);
     queries = new Queries(term, transactions, reads);
-    committer = new Committer(term, transactions, gates, cuts, pressure);
+    var committer = new Committer(term, transactions, gates, cuts, pressure);
     drain = new Drain(term, transactions);
     statements = new Statements(term, transactions, reads, committer, cuts, drain);
     coordinator = new Coordinator(term, transactions, committer, cuts);
@@ -142,7 +142,7 @@ public final class Leader {
     term.schedule(Term.TICK, this::tick);
     statements.tick();
     queries.tick();
-    committer.tick();
+
     coordinator.tick();
     participation.tick();
     deadlocks.tick();

@@ -31,6 +31,8 @@ public interface LocalShard {
 
   TreeDigests digests();
 
+  DiskWatch disks();
+
   RaftGroup<Long> raft();
 
   /** Returns the way to the other shards of this cluster. */

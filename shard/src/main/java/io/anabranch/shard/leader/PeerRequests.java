@@ -59,6 +59,9 @@ public final class PeerRequests {
   /** Tells a replica that its trees differ from those of a majority. */
   public record Discard(String reason) implements Message {}
 
+  /** Tells the other replicas, for as long as it is so, that the sender is short of disk. */
+  public record ShortOfDisk() implements Message {}
+
   /** Tells a follower how the leader's write latency compares with its usual value. */
   public record Pressure(double ratio) implements Message {}
 }
