@@ -132,8 +132,8 @@ final class Cluster implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    all().forEach(Machine::kill);
+  public void close() {
+    all().forEach(Machine::retire);
   }
 
   private Machine machine(String id) {

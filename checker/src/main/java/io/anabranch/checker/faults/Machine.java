@@ -19,6 +19,7 @@ final class Machine {
   private final History history;
   private @Nullable Process process;
   private volatile boolean mayDie;
+  private boolean retired;
 
   Machine(
       String id,
@@ -67,8 +68,8 @@ final class Machine {
   }
 
   /** Starts the node unless it runs, as a service manager would. */
-  void start() {
-    if (process != null && process.isAlive()) {
+  synchronized void start() {
+    if (retired || (process != null && process.isAlive())) {
       return;
     }
     if (process != null && !mayDie) {
@@ -76,6 +77,12 @@ final class Machine {
           new Event.Breakdown(Span.now(), id + " exited by itself with " + process.exitValue()));
     }
     process = Programs.start(command);
+  }
+
+  /** Kills the node for good, even if another thread is just recovering the cluster. */
+  synchronized void retire() {
+    retired = true;
+    kill();
   }
 
   void kill() {

@@ -71,7 +71,7 @@ final class Client implements AutoCloseable {
           new Event.Write(
               id,
               session.number(),
-              Span.since(start),
+              session.failedSince(start),
               session.takeSlowest(),
               legs,
               committing ? session.outcomeOf(e) : Outcome.FAILED,
@@ -97,7 +97,7 @@ final class Client implements AutoCloseable {
               database,
               id,
               account,
-              Span.since(start),
+              session.failedSince(start),
               session.outcomeOf(e),
               session.recover(e),
               List.of()));
@@ -215,6 +215,7 @@ final class Client implements AutoCloseable {
 
   private void failed(long start, boolean inTransaction, SQLException error) {
     history.add(
-        new Event.ReadFailed(database, Span.since(start), inTransaction, session.recover(error)));
+        new Event.ReadFailed(
+            database, session.failedSince(start), inTransaction, session.recover(error)));
   }
 }

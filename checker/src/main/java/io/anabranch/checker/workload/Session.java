@@ -21,6 +21,7 @@ public final class Session implements AutoCloseable {
   private final URI url;
   private @Nullable Connection connection;
   private int number;
+  private long lastAnswer = Long.MAX_VALUE;
   private Span slowest = new Span(0, 0);
 
   /** Reads the current row of a result. */
@@ -59,6 +60,7 @@ public final class Session implements AutoCloseable {
       } finally {
         time(start);
       }
+      lastAnswer = Span.now();
       return rows;
     }
   }
@@ -91,12 +93,21 @@ public final class Session implements AutoCloseable {
 
   /** Applies the interface's rule to an error from the statement that commits. */
   Event.Outcome outcomeOf(SQLException error) {
+    return "40003".equals(error.getSQLState()) || isLost()
+        ? Event.Outcome.UNKNOWN
+        : Event.Outcome.FAILED;
+  }
+
+  /** Returns when a request's failure arose. A connection may have been lost while it was idle. */
+  Span failedSince(long start) {
+    return Span.since(isLost() ? Math.min(start, lastAnswer) : start);
+  }
+
+  private boolean isLost() {
     try {
-      return "40003".equals(error.getSQLState()) || (connection != null && connection.isClosed())
-          ? Event.Outcome.UNKNOWN
-          : Event.Outcome.FAILED;
+      return connection != null && connection.isClosed();
     } catch (SQLException e) {
-      return Event.Outcome.UNKNOWN;
+      return true;
     }
   }
 
@@ -151,6 +162,7 @@ public final class Session implements AutoCloseable {
       properties.putAll(Map.of("user", user[0], "password", user[1], "socketTimeout", "60"));
       String options = url.getRawQuery() == null ? "" : "?" + url.getRawQuery();
       number = NUMBERS.incrementAndGet();
+      lastAnswer = Long.MAX_VALUE;
       connection =
           DriverManager.getConnection(
               "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath() + options,
