@@ -16,6 +16,9 @@ import java.util.function.Supplier;
  * schema, but may fail for no other reason.
  */
 final class CarelessWriter implements AutoCloseable {
+  /** The first ids are left alone, since a write would repair a row that a merge had left stale. */
+  static final int QUIET_IDS = 3;
+
   private static final Duration GAP = Duration.ofMillis(5);
 
   private final ReentrantLock turn = new ReentrantLock(true);
@@ -32,7 +35,9 @@ final class CarelessWriter implements AutoCloseable {
                 whileStill(() -> {
                   String sql =
                       random.write(
-                          random.oneOf(schema.get().tables()), 1 + random.below(ids), true);
+                          random.oneOf(schema.get().tables()),
+                          ids - random.below(ids - QUIET_IDS),
+                          true);
                   assertThat(session.attempt(sql)).as(sql).matches("(00|2[23]|42)...");
                 });
                 LockSupport.parkNanos(GAP.toNanos());

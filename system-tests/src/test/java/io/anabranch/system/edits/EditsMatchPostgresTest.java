@@ -179,6 +179,10 @@ class EditsMatchPostgresTest {
       assertThat(rows.after(replayed.change()).text(replayed.schema()))
           .as(this::story)
           .isEqualTo(rows.after(result.forProduction()).text(merged));
+      // A row that nobody wrote must end the same by way of either side.
+      assertThat(baseRows.after(branch.change()).after(result.forBranch()).text(merged))
+          .as(this::story)
+          .isEqualTo(rows.after(result.forProduction()).text(merged));
     }
   }
 

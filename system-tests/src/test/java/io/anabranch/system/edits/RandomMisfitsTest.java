@@ -84,6 +84,9 @@ class RandomMisfitsTest {
       String sql = control.note("production", random.createTable(name));
       production.execute(sql);
       productionSchema.apply(sql);
+      IntStream.rangeClosed(1, CarelessWriter.QUIET_IDS)
+          .forEach(id ->
+              production.execute(random.insert(productionSchema.schema().table(name), id).sql()));
     }
     createBranch();
     try (var writing =

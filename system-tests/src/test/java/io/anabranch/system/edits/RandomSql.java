@@ -229,7 +229,7 @@ final class RandomSql {
     return insert(table, ++lastRowId);
   }
 
-  private RowWrite insert(Table table, int id) {
+  RowWrite insert(Table table, int id) {
     List<Column> columns = writable(table);
     return new RowWrite(
         id,
