@@ -20,7 +20,7 @@ final class Handover {
   private boolean invited;
   private int ticksLeft;
   private int troubledTicks;
-  private int preferredTicks;
+  private int betterPeerTicks;
   private long commitAtLastTick;
 
   Handover(Replica replica, Leadership leadership, List<Pipeline> pipelines) {
@@ -40,7 +40,7 @@ final class Handover {
   boolean volunteer(Predicate<Pipeline> allowed) {
     if (!warning && !underWay() && pipelines.stream().filter(Pipeline::flowing).anyMatch(allowed)) {
       warning = true;
-      preferredTicks = 0;
+      betterPeerTicks = 0;
       replica.applier.beforeHandOver(() -> {
         warning = false;
         start(allowed);
@@ -84,23 +84,25 @@ final class Handover {
   }
 
   void tick() {
-    boolean troubled = replica.fitness() != Fitness.READY || !replica.applier.serving();
+    Fitness own = replica.fitness();
+    boolean troubled = !applies(own) || !replica.applier.serving();
     troubledTicks = troubled ? troubledTicks + 1 : 0;
-    boolean steady =
-        pipelines.stream()
-            .anyMatch(
-                peer -> isPreferred(peer) && keepsUp(peer) && peer.fitness() == Fitness.READY);
-    preferredTicks = steady ? preferredTicks + 1 : 0;
+    boolean cramped = own == Fitness.SHORT_OF_DISK;
+    Predicate<Pipeline> better =
+        peer -> (cramped || isPreferred(peer)) && keepsUp(peer) && peer.fitness() == Fitness.READY;
+    boolean steady = pipelines.stream().anyMatch(better);
+    betterPeerTicks = steady ? betterPeerTicks + 1 : 0;
     if (successor != null) {
       if (--ticksLeft == 0) {
         successor = null;
-        preferredTicks = 0;
+        betterPeerTicks = 0;
         leadership.releaseHeldBack();
       }
     } else if (troubledTicks >= Ticks.STALL) {
       start(this::doesBetter);
-    } else if (preferredTicks >= Ticks.PREFERRED_STEADY && !replica.snapshots.lending()) {
-      volunteer(this::isPreferred);
+    } else if (betterPeerTicks >= (cramped ? Ticks.SECOND : Ticks.PREFERRED_STEADY)
+        && !replica.snapshots.lending()) {
+      volunteer(better);
     }
     advance();
     commitAtLastTick = replica.commitIndex();
@@ -111,7 +113,11 @@ final class Handover {
     Fitness own = replica.fitness();
     return own.compareTo(Fitness.STALLED) > 0
         ? peer.fitness().compareTo(own) < 0
-        : peer.fitness() == Fitness.READY && peer.applied() > replica.applier.appliedIndex();
+        : applies(peer.fitness()) && peer.applied() > replica.applier.appliedIndex();
+  }
+
+  private static boolean applies(Fitness fitness) {
+    return fitness.compareTo(Fitness.STALLED) < 0;
   }
 
   private boolean keepsUp(Pipeline peer) {

@@ -25,6 +25,7 @@ sealed interface RaftMessage extends Message {
   /** How able a replica is to lead, from best to worst. */
   enum Fitness {
     READY,
+    SHORT_OF_DISK,
     STALLED,
     NEEDS_SNAPSHOT,
     CANNOT_WRITE

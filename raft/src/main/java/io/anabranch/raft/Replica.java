@@ -46,6 +46,7 @@ final class Replica {
   final Applier<?> applier;
   final SnapshotLender snapshots;
   final Admission admission;
+  private final StateMachine<?> machine;
   private final SnapshotFetcher fetcher;
   private final Compaction compaction;
   private final List<CompletableFuture<Void>> awaitingSuccessor = new ArrayList<>();
@@ -75,6 +76,7 @@ final class Replica {
     this.strand = strand;
     this.log = log;
     this.applier = applier;
+    this.machine = machine;
     commitIndex = log.terms().baseIndex();
     status =
         new RaftStatus(
@@ -447,7 +449,10 @@ final class Replica {
     if (wantsSnapshot()) {
       return Fitness.NEEDS_SNAPSHOT;
     }
-    return applier.stalled() ? Fitness.STALLED : Fitness.READY;
+    if (applier.stalled()) {
+      return Fitness.STALLED;
+    }
+    return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
   }
 
   private void publishStatus() {
@@ -477,7 +482,7 @@ final class Replica {
               + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
       case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
       case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
-      case READY -> {
+      case READY, SHORT_OF_DISK -> {
         if (!admission.isOpen()) {
           yield admission.reason();
         } else if (leadership != null) {

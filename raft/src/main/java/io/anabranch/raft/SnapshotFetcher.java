@@ -32,6 +32,7 @@ final class SnapshotFetcher {
   private boolean running;
   private boolean closed;
   private int restTicks;
+  private long unwantedTicks;
 
   SnapshotFetcher(Replica replica, FileTransfer files) {
     this.replica = replica;
@@ -40,6 +41,18 @@ final class SnapshotFetcher {
   }
 
   void tick(@Nullable NodeId leader) {
+    unwantedTicks = leader == null || replica.wantsSnapshot() ? 0 : unwantedTicks + 1;
+    if (!running && unwantedTicks == Ticks.SNAPSHOT_LEASE) {
+      // An unfinished copy is kept for resuming, until the log has served in its place.
+      running = true;
+      replica
+          .scheduler
+          .offload(() -> {
+            delete(folder);
+            return delete(FileTransfer.partial(folder));
+          })
+          .whenCompleteAsync((_, _) -> running = false, replica.strand);
+    }
     if (!running && --restTicks < 0 && leader != null && replica.wantsSnapshot()) {
       running = true;
       restTicks = 0;

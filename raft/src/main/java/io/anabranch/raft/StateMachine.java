@@ -42,6 +42,11 @@ public interface StateMachine<R> {
   /** Returns an applied index that a crash cannot undo; the log is trimmed to it. Any thread. */
   long durableIndex();
 
+  /** Returns whether a peer with more room should lead, if there is one. Any thread, and often. */
+  default boolean shortOfDisk() {
+    return false;
+  }
+
   /** Makes what is applied durable, because the log has grown. Runs off the loop and may block. */
   void flush();
 

@@ -46,6 +46,7 @@ class RaftGroupTest {
     volatile State state = new State(0, List.of());
     volatile long leading;
     volatile boolean stalled;
+    volatile boolean shortOfDisk;
     volatile boolean installed;
     RaftGroup<Integer> group;
 
@@ -103,6 +104,11 @@ class RaftGroupTest {
 
     @Override
     public void flush() {}
+
+    @Override
+    public boolean shortOfDisk() {
+      return shortOfDisk;
+    }
 
     @Override
     public long checkpoint(Path target) {
@@ -276,6 +282,19 @@ class RaftGroupTest {
     restarted.open();
     until(() -> restarted.group.status().caughtUp());
     assertThat(write(2)).isEqualTo(2);
+  }
+
+  @Test
+  void leaderShortOfDiskHandsOverToThePeerWithRoom() {
+    start(3);
+    Member old = leader();
+    Member roomy = followers().getLast();
+    followers().getFirst().shortOfDisk = true;
+    old.shortOfDisk = true;
+    until(() -> old.leading == 0);
+    assertThat(leader()).isSameAs(roomy);
+    write(1);
+    awaitEverywhere(1);
   }
 
   @Test

@@ -144,6 +144,7 @@ final class ShardMachine implements StateMachine<Long> {
     proposals.clear();
   }
 
+  @Override
   public boolean shortOfDisk() {
     return replica.disks().isShort();
   }
