@@ -56,3 +56,8 @@ One run each, on one shard. A transaction that stays open longer still gets `400
 The router first gave each try the call's whole patience, and left a leader only for a newer one.
 A test that dropped one message between two healthy leaders kept a transaction prepared for 20
 seconds, and its client got `40003`. A try now times out after 2 seconds, doubling each time.
+
+Cursors first died with the term, like everything else in the leader's memory. The fault checker
+then saw a plain `SELECT` of 10,000 rows fail with `40001` while every node was up, because
+leadership had gone back to the preferred replica. A snapshot that a confirmed leader took stays
+right, so cursors now belong to the replica, and later pages are fetched from it by name.

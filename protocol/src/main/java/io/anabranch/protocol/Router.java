@@ -1,6 +1,8 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
+import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
@@ -25,11 +27,16 @@ public final class Router {
   /** Long enough for an election or a restart, and short enough that a dead shard is reported. */
   public static final Duration PATIENCE = Duration.ofSeconds(20);
 
+  private static final int REPLICA_TRIES = 3;
+  private static final Duration REPLICA_PAUSE = Duration.ofMillis(200);
+
+  private final Transport transport;
   private final Scheduler scheduler;
   private final List<Route> routes = new ArrayList<>();
 
   /** Takes the replicas of each shard, by shard number. */
   public Router(Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
+    this.transport = transport;
     this.scheduler = scheduler;
     for (int shard = 0; shard < replicas.size(); shard++) {
       routes.add(new Route(transport, scheduler, shard, replicas.get(shard)));
@@ -64,6 +71,23 @@ public final class Router {
   public <R> CompletableFuture<R> callWith(
       int shard, Function<Boolean, ? extends Request<R>> request, Duration patience) {
     return routes.get(shard).call(request, patience);
+  }
+
+  /** Sends a request that only one replica can answer, and repeats it a few times at most. */
+  public <R> CompletableFuture<R> callReplica(NodeId replica, int shard, Request<R> request) {
+    return callReplica(replica, shard, request, REPLICA_TRIES);
+  }
+
+  private <R> CompletableFuture<R> callReplica(
+      NodeId replica, int shard, Request<R> request, int tries) {
+    return transport
+        .call(replica, shard, request, PATIENCE.dividedBy(REPLICA_TRIES))
+        .exceptionallyCompose(failure ->
+            tries > 1 && Futures.cause(failure) instanceof CallException
+                ? scheduler
+                    .after(REPLICA_PAUSE)
+                    .thenCompose(_ -> callReplica(replica, shard, request, tries - 1))
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Sends a request to every shard. The answers are in shard order. */

@@ -15,10 +15,12 @@ import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
+import io.anabranch.shard.leader.Cursors;
 import io.anabranch.shard.leader.DiskWatch;
 import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.leader.LocalShard;
 import io.anabranch.shard.leader.PeerRequests;
+import io.anabranch.shard.leader.ScanQueue;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Applier;
@@ -54,6 +56,8 @@ final class Replica implements ShardHost, LocalShard {
   private final TreeDigests digests = new TreeDigests();
   private final ShardMachine machine;
   private final DiskWatch disks;
+  private final ScanQueue scans = new ScanQueue(this);
+  private final Cursors cursors = new Cursors(this);
   private volatile Store store;
   private volatile @Nullable RaftGroup<Long> raft;
   private volatile @Nullable Leader leader;
@@ -182,6 +186,16 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public ShardState state() {
     return state;
+  }
+
+  @Override
+  public ScanQueue scans() {
+    return scans;
+  }
+
+  @Override
+  public Cursors cursors() {
+    return cursors;
   }
 
   @Override

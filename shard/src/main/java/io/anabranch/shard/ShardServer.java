@@ -85,6 +85,7 @@ public final class ShardServer implements AutoCloseable {
             CompletableFuture.runAsync(
                 () -> {
                   replica.stopLeading();
+                  replica.cursors().closeAll();
                   replica.role().close();
                 },
                 replica.loop()));

@@ -1,12 +1,17 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.CloseCursor;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query's pages from one shard. It stays one page of rows ahead of its reader, and passes over
@@ -19,7 +24,7 @@ final class Cursor {
   private final Step step;
   private CompletableFuture<Reply> ahead;
   private int pageNumber;
-  private boolean openOnShard;
+  private @Nullable NodeId openAt;
   private boolean closed;
 
   Cursor(Session session, int shard, Query query) {
@@ -33,37 +38,45 @@ final class Cursor {
   /** Waits for the next page. */
   Page next() {
     Page page = session.database().pageOf(shard, cluster.await(ahead));
-    if (page.more()) {
+    if (page.cursorAt() != null) {
       session.cancellation().check();
-      ahead = fetch();
+      ahead = fetch(page.cursorAt());
     }
     return page;
   }
 
   synchronized void close() {
     closed = true;
-    if (openOnShard) {
-      openOnShard = false;
-      cluster.keepAlives().remove(shard, step.transaction());
-      cluster.router().call(shard, new CloseCursor(step.transaction(), step.number()));
+    NodeId replica = openAt;
+    if (replica != null) {
+      openAt = null;
+      cluster.keepAlives().remove(new KeepAlives.Place(shard, replica), step.transaction());
+      cluster
+          .router()
+          .callReplica(replica, shard, new CloseCursor(step.transaction(), step.number()));
     }
   }
 
-  private CompletableFuture<Reply> fetch() {
+  private CompletableFuture<Reply> fetch(NodeId replica) {
     return cluster
         .router()
-        .call(shard, new Fetch(step.transaction(), step.number(), ++pageNumber))
+        .callReplica(replica, shard, new Fetch(step.transaction(), step.number(), ++pageNumber))
+        .exceptionally(failure ->
+            Reply.Failed.of(
+                Futures.cause(failure) instanceof SqlException error
+                    ? error
+                    : StatementRequests.snapshotLost(shard)))
         .thenCompose(this::received);
   }
 
   private CompletableFuture<Reply> received(Reply reply) {
-    boolean more = reply instanceof Page page && page.more();
+    NodeId replica = reply instanceof Page page ? page.cursorAt() : null;
     synchronized (this) {
-      if (more && !openOnShard) {
-        openOnShard = true;
-        cluster.keepAlives().add(shard, step.transaction());
+      if (replica != null && openAt == null) {
+        openAt = replica;
+        cluster.keepAlives().add(new KeepAlives.Place(shard, replica), step.transaction());
       }
-      if (closed || !more) {
+      if (closed || replica == null) {
         // The shard keeps even the last page until it hears that it arrived.
         close();
         return CompletableFuture.completedFuture(reply);
@@ -71,7 +84,7 @@ final class Cursor {
     }
     if (reply instanceof Page page && page.rows().isEmpty()) {
       session.cancellation().check();
-      return fetch();
+      return fetch(replica);
     }
     return CompletableFuture.completedFuture(reply);
   }

@@ -3,17 +3,23 @@ package io.anabranch.protocol.client;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.KeepAlive;
+import io.anabranch.protocol.sql.StatementRequests.KeepCursors;
 import io.anabranch.protocol.sql.TransactionId;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Tells shards, while there are any, which transactions and cursors this gateway still wants. */
 final class KeepAlives {
-  private record Use(int shard, TransactionId transaction) {}
+  /** A shard's leader, or the one replica that holds a cursor. */
+  record Place(int shard, @Nullable NodeId replica) {}
+
+  private record Use(Place place, TransactionId transaction) {}
 
   private final Router router;
   private final Scheduler scheduler;
@@ -25,13 +31,13 @@ final class KeepAlives {
     this.scheduler = scheduler;
   }
 
-  synchronized void add(int shard, TransactionId transaction) {
-    uses.add(new Use(shard, transaction));
+  synchronized void add(Place place, TransactionId transaction) {
+    uses.add(new Use(place, transaction));
     schedule();
   }
 
-  synchronized void remove(int shard, TransactionId transaction) {
-    uses.remove(new Use(shard, transaction));
+  synchronized void remove(Place place, TransactionId transaction) {
+    uses.remove(new Use(place, transaction));
   }
 
   private void schedule() {
@@ -42,15 +48,21 @@ final class KeepAlives {
   }
 
   private void send() {
-    var byShard = new TreeMap<Integer, List<TransactionId>>();
+    var byPlace = new LinkedHashMap<Place, List<TransactionId>>();
     synchronized (this) {
       for (Use use : uses.elementSet()) {
-        byShard.computeIfAbsent(use.shard(), shard -> new ArrayList<>()).add(use.transaction());
+        byPlace.computeIfAbsent(use.place(), _ -> new ArrayList<>()).add(use.transaction());
       }
       scheduled = false;
       schedule();
     }
-    byShard.forEach((shard, transactions) ->
-        router.call(shard, new KeepAlive(transactions), StatementRequests.KEEP_ALIVE_INTERVAL));
+    byPlace.forEach((place, transactions) -> {
+      if (place.replica() == null) {
+        router.call(
+            place.shard(), new KeepAlive(transactions), StatementRequests.KEEP_ALIVE_INTERVAL);
+      } else {
+        router.callReplica(place.replica(), place.shard(), new KeepCursors(transactions));
+      }
+    });
   }
 }

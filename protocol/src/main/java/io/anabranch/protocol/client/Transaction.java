@@ -261,14 +261,14 @@ public final class Transaction {
     return parts.computeIfAbsent(
         shard,
         _ -> {
-          cluster.keepAlives().add(shard, id);
+          cluster.keepAlives().add(new KeepAlives.Place(shard, null), id);
           return new Part();
         });
   }
 
   private void leave(int shard) {
     parts.remove(shard);
-    cluster.keepAlives().remove(shard, id);
+    cluster.keepAlives().remove(new KeepAlives.Place(shard, null), id);
   }
 
   private void awaitUndoing(List<CompletableFuture<?>> calls) {

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +15,16 @@ public sealed interface Reply {
    *
    * @param count how many rows were written or locked
    * @param moved rows that an update deleted here because they belong on another shard
-   * @param more whether to fetch another page; a long scan also pauses with an empty one
+   * @param cursorAt the replica that has more pages, if any; a long scan also pauses with an empty
+   *     page
    * @param misfits whether the table has misfits, of which the client must be warned
    */
-  record Page(List<Tuple> rows, long count, List<Bytes> moved, boolean more, boolean misfits)
+  record Page(
+      List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits)
       implements Reply {
-    public static final Page EMPTY = new Page(List.of(), 0, List.of(), false, false);
+    public boolean more() {
+      return cursorAt != null;
+    }
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.anabranch.protocol.sql;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
@@ -19,6 +21,17 @@ public final class StatementRequests {
   public static final long NO_POSITION = -1;
 
   private StatementRequests() {}
+
+  /** Returns the error of a query whose remaining pages are gone. */
+  public static SqlException snapshotLost(int shard) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the query lost its snapshot",
+        "The node that was reading shard "
+            + shard
+            + " stopped, or stopped hearing from the gateway.",
+        "Run the query again.");
+  }
 
   /**
    * A request's place in its transaction. The shard refuses a number below one that it has seen,
@@ -55,7 +68,7 @@ public final class StatementRequests {
   /** Reads without locks, from one snapshot. */
   public record Query(Step step, Statement statement) implements Request<Reply> {}
 
-  /** Reads a later page of the query that took this step. The first page is number 0. */
+  /** Reads a later page of a query, from the replica that gave the first, which is number 0. */
   public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {
     @Override
     public Lane lane() {
@@ -92,7 +105,15 @@ public final class StatementRequests {
   /** Rolls a transaction back, unless it is already committing. */
   public record Rollback(TransactionId transaction) implements Request<Done> {}
 
-  /** Vouches for transactions and their cursors. A shard ends those that nobody vouches for. */
+  /** Vouches for the cursors of transactions, to the replica that holds them. */
+  public record KeepCursors(List<TransactionId> transactions) implements Request<Done> {
+    @Override
+    public Lane lane() {
+      return Lane.CONTROL;
+    }
+  }
+
+  /** Vouches for transactions. A shard ends those that nobody vouches for. */
   public record KeepAlive(List<TransactionId> transactions) implements Request<Done> {
     @Override
     public Lane lane() {

@@ -4,7 +4,6 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.store.Snapshot;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** A scan of one snapshot, driven from the loop and run off it. */
 final class BackgroundScan {
@@ -12,22 +11,16 @@ final class BackgroundScan {
   private final DatabaseId database;
   private final Snapshot snapshot;
   private final Scan scan;
-  private final Consumer<BackgroundScan> onClose;
+
   private boolean more = true;
   private boolean running;
   private boolean closed;
 
-  BackgroundScan(
-      ScanQueue queue,
-      DatabaseId database,
-      Snapshot snapshot,
-      Scan scan,
-      Consumer<BackgroundScan> onClose) {
+  BackgroundScan(ScanQueue queue, DatabaseId database, Snapshot snapshot, Scan scan) {
     this.queue = queue;
     this.database = database;
     this.snapshot = snapshot;
     this.scan = scan;
-    this.onClose = onClose;
   }
 
   DatabaseId database() {
@@ -60,7 +53,7 @@ final class BackgroundScan {
   void close() {
     if (!closed) {
       closed = true;
-      onClose.accept(this);
+      queue.closed(database);
       if (!running) {
         free();
       }

@@ -35,7 +35,6 @@ public final class Leader {
   final Deadlocks deadlocks;
   final Switches switches;
 
-  private final Reads reads;
   private final Drain drain;
 
   private final PressureMeter pressure;
@@ -51,7 +50,7 @@ public final class Leader {
     cuts = new Cuts(term);
     pressure = new PressureMeter(term);
     survey = new ReplicaSurvey(term);
-    reads = new Reads(term, transactions, gates);
+    var reads = new Reads(term, transactions, gates);
     queries = new Queries(term, transactions, reads);
     var committer = new Committer(term, transactions, gates, cuts, pressure);
     drain = new Drain(term, transactions);
@@ -89,7 +88,7 @@ public final class Leader {
   /** Ends the term. Whoever still waits is told to ask the next leader. */
   public void stop() {
     term.end();
-    reads.close();
+
     transactions.close();
     for (CompletableFuture<?> answer : List.copyOf(unanswered.values())) {
       answer.completeExceptionally(leadershipLost());
@@ -141,7 +140,6 @@ public final class Leader {
   private void tick() {
     term.schedule(Term.TICK, this::tick);
     statements.tick();
-    queries.tick();
 
     coordinator.tick();
     participation.tick();

@@ -16,12 +16,12 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,14 +60,7 @@ public final class LeaderEndpoints {
         StatementRequests.Query.class,
         gateways,
         (leader, request) -> leader.queries.query(request));
-    serve(
-        StatementRequests.Fetch.class,
-        gateways,
-        (leader, request) -> leader.queries.fetch(request));
-    serveAtOnce(
-        StatementRequests.CloseCursor.class,
-        gateways,
-        (leader, request) -> leader.queries.close(request));
+    serveCursors(gateways);
     serve(
         StatementRequests.Autocommit.class,
         gateways,
@@ -95,12 +88,7 @@ public final class LeaderEndpoints {
     serveAtOnce(
         StatementRequests.KeepAlive.class,
         gateways,
-        (leader, request) -> {
-          var wanted = new HashSet<>(request.transactions());
-          leader.statements.keepAlive(wanted);
-          leader.queries.keepAlive(wanted);
-          return Done.DONE;
-        });
+        (leader, request) -> leader.statements.keepAlive(request));
     serve(ShardRequests.Lease.class, gateways, LeaderEndpoints::lease);
     read(ShardRequests.ReadNotice.class, gateways, (term, _) -> term.state().notice());
     read(
@@ -114,6 +102,34 @@ public final class LeaderEndpoints {
           term.database(request.database());
           return new Position(shard.role().position(request.database()));
         });
+  }
+
+  /** A replica serves these whether or not it still leads. */
+  private void serveCursors(Set<NodeKind> gateways) {
+    Cursors cursors = shard.cursors();
+    serveOnLoop(StatementRequests.Fetch.class, gateways, cursors::fetch);
+    serveOnLoop(
+        StatementRequests.CloseCursor.class,
+        gateways,
+        request -> CompletableFuture.completedFuture(cursors.close(request)));
+    serveOnLoop(
+        StatementRequests.KeepCursors.class,
+        gateways,
+        request -> CompletableFuture.completedFuture(cursors.keepAlive(request)));
+  }
+
+  private <R, Q extends Request<R>> void serveOnLoop(
+      Class<Q> type, Set<NodeKind> callers, Function<Q, CompletableFuture<R>> handler) {
+    registrations.add(
+        shard
+            .transport()
+            .serve(
+                shard.shard(),
+                type,
+                callers,
+                (_, request) ->
+                    CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(handler, shard.loop())));
   }
 
   private void serveShards(Set<NodeKind> shards) {

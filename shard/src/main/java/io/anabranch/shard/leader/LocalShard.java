@@ -33,6 +33,10 @@ public interface LocalShard {
 
   DiskWatch disks();
 
+  ScanQueue scans();
+
+  Cursors cursors();
+
   RaftGroup<Long> raft();
 
   /** Returns the way to the other shards of this cluster. */

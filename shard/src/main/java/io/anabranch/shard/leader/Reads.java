@@ -1,22 +1,15 @@
 package io.anabranch.shard.leader;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.anabranch.base.Bytes;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.query.Scan;
-import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
 import java.util.HashSet;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -28,19 +21,15 @@ import org.jspecify.annotations.Nullable;
  * Finds rows for statements: on the schema that they were planned on, and with their own writes.
  */
 final class Reads {
-  private static final int MAX_SCANS_PER_DATABASE = 2048;
 
   private final Term term;
   private final Transactions transactions;
   private final Gates gates;
-  private final ScanQueue queue;
-  private final SetMultimap<DatabaseId, BackgroundScan> open = LinkedHashMultimap.create();
 
   Reads(Term term, Transactions transactions, Gates gates) {
     this.term = term;
     this.transactions = transactions;
     this.gates = gates;
-    this.queue = new ScanQueue(term.shard());
   }
 
   /**
@@ -67,33 +56,9 @@ final class Reads {
 
   BackgroundScan scan(
       Statement statement, Compiler.OnTable compiled, @Nullable ShardTransaction transaction) {
-    if (open.get(statement.database()).size() >= MAX_SCANS_PER_DATABASE) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_RESOURCES,
-          "the database has its limit of "
-              + MAX_SCANS_PER_DATABASE
-              + " open scans on shard "
-              + term.shard().shard());
-    }
-    Snapshot snapshot = term.shard().store().snapshot();
-    try {
-      var scan =
-          new BackgroundScan(
-              queue,
-              statement.database(),
-              snapshot,
-              scanOf(snapshot, statement, compiled, transaction),
-              closed -> open.remove(closed.database(), closed));
-      open.put(statement.database(), scan);
-      return scan;
-    } catch (RuntimeException e) {
-      snapshot.close();
-      throw e;
-    }
-  }
-
-  void close() {
-    List.copyOf(open.values()).forEach(BackgroundScan::close);
+    return term.shard()
+        .scans()
+        .open(statement.database(), snapshot -> scanOf(snapshot, statement, compiled, transaction));
   }
 
   private Scan scanOf(

@@ -88,7 +88,7 @@ final class RowWork {
   }
 
   Reply.Page result(boolean misfits) {
-    return new Reply.Page(results, count, moved, false, misfits);
+    return new Reply.Page(results, count, moved, null, misfits);
   }
 
   private boolean change(Bytes key) {

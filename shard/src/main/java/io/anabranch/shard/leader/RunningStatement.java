@@ -79,6 +79,12 @@ final class RunningStatement {
     }
   }
 
+  void closeScan() {
+    if (scan != null) {
+      scan.close();
+    }
+  }
+
   private void prepare() {
     CompletableFuture<Void> obstacle = reads.obstacle(statement, transaction);
     if (obstacle != null) {
@@ -169,7 +175,7 @@ final class RunningStatement {
     }
     if (scan != null && scan.hasMore() && !rows.satisfied()) {
       after(
-          scan.next(),
+          term.onLoop(scan.next()),
           slice ->
               take(
                   slice.results().stream()
@@ -207,7 +213,7 @@ final class RunningStatement {
         return;
       }
     }
-    finish(new Reply.Page(List.of(), acquired, List.of(), false, false));
+    finish(new Reply.Page(List.of(), acquired, List.of(), null, false));
   }
 
   private void awaitLock(LockKey key, Runnable then) {
@@ -264,9 +270,7 @@ final class RunningStatement {
   private void finish(Reply result) {
     transaction.statement = null;
     cancelLockTimer();
-    if (scan != null) {
-      scan.close();
-    }
+    closeScan();
     if (work != null) {
       work.close();
     }

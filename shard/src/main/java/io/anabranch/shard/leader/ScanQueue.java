@@ -1,18 +1,26 @@
 package io.anabranch.shard.leader;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.Scan;
+import io.anabranch.store.Snapshot;
+import io.anabranch.store.StoreReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Runs scans off the loop. Each database has few slices running at once and the others take turns,
  * so one branch's runaway queries cannot take the threads that the feed and other branches need.
  */
-final class ScanQueue {
+public final class ScanQueue {
+  private static final int MAX_OPEN_PER_DATABASE = 2048;
   private static final int RUNNING_PER_DATABASE =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
@@ -22,10 +30,36 @@ final class ScanQueue {
   }
 
   private final LocalShard shard;
+  private final Multiset<DatabaseId> open = HashMultiset.create();
   private final Map<DatabaseId, Line> lines = new HashMap<>();
 
-  ScanQueue(LocalShard shard) {
+  public ScanQueue(LocalShard shard) {
     this.shard = shard;
+  }
+
+  /** Starts a scan of a snapshot taken now. */
+  BackgroundScan open(DatabaseId database, Function<StoreReader, Scan> scanOf) {
+    if (open.count(database) >= MAX_OPEN_PER_DATABASE) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the database has its limit of "
+              + MAX_OPEN_PER_DATABASE
+              + " open scans on shard "
+              + shard.shard());
+    }
+    Snapshot snapshot = shard.store().snapshot();
+    try {
+      var scan = new BackgroundScan(this, database, snapshot, scanOf.apply(snapshot));
+      open.add(database);
+      return scan;
+    } catch (RuntimeException e) {
+      snapshot.close();
+      throw e;
+    }
+  }
+
+  void closed(DatabaseId database) {
+    open.remove(database);
   }
 
   /** Completes on the loop, even after the term, so that the scan can be closed. */

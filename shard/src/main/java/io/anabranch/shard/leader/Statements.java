@@ -18,7 +18,6 @@ import io.anabranch.shard.state.Receipt;
 import io.anabranch.shard.state.ShardCommand;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves statements that write or lock, each at most once however often it is sent. */
@@ -138,13 +137,14 @@ final class Statements {
     return Done.DONE;
   }
 
-  void keepAlive(Set<TransactionId> wanted) {
-    for (TransactionId id : wanted) {
+  Done keepAlive(StatementRequests.KeepAlive request) {
+    for (TransactionId id : request.transactions()) {
       ShardTransaction transaction = transactions.find(id);
       if (transaction != null && transaction.stage == Stage.OPEN) {
         transaction.idleTicks = 0;
       }
     }
+    return Done.DONE;
   }
 
   void tick() {

@@ -233,6 +233,9 @@ final class Transactions {
 
   void close() {
     for (ShardTransaction transaction : all.values()) {
+      if (transaction.statement != null) {
+        transaction.statement.closeScan();
+      }
       transaction.memory.close();
     }
   }

@@ -220,13 +220,16 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
-  void aLongScanReadsOneSnapshotAcrossWritesAndASwap() {
+  void aLongScanReadsOneSnapshotAcrossWritesASwapAndAChangeOfLeader() {
     t.insertAll(0, IntStream.rangeClosed(3, 50_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
         .count(session);
     TestTable.Statement scan = t.scan(0);
     Result result = session.execute(scan.plan(), scan.shards());
     t.delete(0, 50_000).count(shards.session());
     shards.alter("ALTER TABLE t ALTER v TYPE bigint USING v * 2");
+    shards.changeLeader(0);
+    // Long enough for a cursor that nobody vouches for to expire.
+    shards.scheduler.sleep(Duration.ofSeconds(6));
 
     List<String> rows = TestTable.text(result);
     assertThat(rows.size()).isEqualTo(50_000);
