@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -199,14 +200,7 @@ final class BuildBenchmark {
     Duration cpu = cpu();
     long began = System.nanoTime();
     reshape(trees);
-    String during =
-        writeUntil(
-            Replica.SCHEDULER.spawn(
-                "watch",
-                () -> {
-                  replica.await(trees.keySet());
-                  return true;
-                }));
+    String during = writeUntil(Replica.SCHEDULER.spawn("watch", () -> awaitBuilt(trees.keySet())));
     double seconds = (System.nanoTime() - began) / 1e9;
     System.out.printf(
         "%s: %.2f s, %.2fM rows/s, %.2f us of CPU a row; idle %s; during %s%n",
@@ -248,6 +242,11 @@ final class BuildBenchmark {
     } finally {
       Folders.delete(scratch);
     }
+  }
+
+  private boolean awaitBuilt(Set<TreeId> trees) {
+    replica.await(trees, Duration.ofHours(12));
+    return true;
   }
 
   private static Duration cpu() {

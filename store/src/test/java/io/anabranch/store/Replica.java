@@ -23,6 +23,8 @@ import java.util.function.Function;
 final class Replica implements AutoCloseable {
   static final Scheduler SCHEDULER = new SystemScheduler();
 
+  private static final Duration LIMIT = Duration.ofMinutes(2);
+
   private record Command(Set<TreeId> requires, Consumer<Batch> apply) {}
 
   final Path folder;
@@ -83,17 +85,27 @@ final class Replica implements AutoCloseable {
   }
 
   void await(Collection<TreeId> trees) {
+    await(trees, LIMIT);
+  }
+
+  void await(Collection<TreeId> trees, Duration limit) {
     for (TreeId tree : trees) {
-      until(() -> {
-        BuildProgress progress = ask(s -> s.progress(tree));
-        assertThat(progress.failure()).isNull();
-        return progress.phase() == BuildProgress.Phase.COMPLETE;
-      });
+      until(
+          limit,
+          () -> {
+            BuildProgress progress = ask(s -> s.progress(tree));
+            assertThat(progress.failure()).isNull();
+            return progress.phase() == BuildProgress.Phase.COMPLETE;
+          });
     }
   }
 
   static void until(BooleanSupplier condition) {
-    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+    until(LIMIT, condition);
+  }
+
+  private static void until(Duration limit, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + limit.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime()).as("the time limit").isLessThan(deadline);
       SCHEDULER.sleep(Duration.ofMillis(2));
