@@ -28,10 +28,16 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Verifier {
   private static final int MAX_RUNNING = 4;
+
+  /**
+   * Production's view is lost whenever its leader changes, and the shard is then verified afresh.
+   */
+  private static final int MAX_TRIES = 5;
+
   private static final int MAX_REMEMBERED = 64;
   private static final Duration MEETING_PATIENCE = Duration.ofSeconds(45);
 
-  private record Job(Findings findings, CompletableFuture<Done> done) {}
+  private record Job(Findings findings, CompletableFuture<Done> done, int tries) {}
 
   /** The shard at the position that production pinned. */
   private record Scene(
@@ -56,12 +62,15 @@ public final class Verifier {
   public CompletableFuture<BranchRequests.Verification> watch(BranchRequests.Verify request) {
     host.data().started(request.branch());
     Job known = jobs.get(request.verificationId());
-    Job job = known != null ? known : start(request);
+    Job job = known != null ? known : start(request, 1);
     return host.waiters()
         .until(job.done()::isDone, Duration.ofMillis(request.waitMillis()))
         .thenApply(_ -> {
           if (job.done().isCompletedExceptionally()) {
             jobs.remove(request.verificationId());
+            if (job.tries() < MAX_TRIES) {
+              return start(request, job.tries() + 1).findings().report(false);
+            }
             throw new SqlException(
                 SqlState.SERIALIZATION_FAILURE,
                 "the verification was interrupted: "
@@ -71,7 +80,7 @@ public final class Verifier {
         });
   }
 
-  private Job start(BranchRequests.Verify request) {
+  private Job start(BranchRequests.Verify request, int tries) {
     if (jobs.values().stream().filter(job -> !job.done().isDone()).count() >= MAX_RUNNING) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -86,7 +95,8 @@ public final class Verifier {
             findings,
             meet(request.branch())
                 .thenCompose(
-                    scene -> host.scheduler().spawn("verify", () -> verify(scene, findings))));
+                    scene -> host.scheduler().spawn("verify", () -> verify(scene, findings))),
+            tries);
     jobs.put(request.verificationId(), job);
     job.done().whenCompleteAsync((_, _) -> host.waiters().check(), host.shard().loop());
     return job;
