@@ -104,6 +104,11 @@ public final class Main {
       @Option(names = "--seed", defaultValue = "1") long seed,
       @Option(names = "--count", defaultValue = "100") int count,
       @Option(
+              names = "--minutes",
+              defaultValue = "600",
+              description = "Begin no fault after this long.")
+          int minutes,
+      @Option(
               names = "--lane",
               defaultValue = "0",
               description = "Which share of the seed's faults to play.")
@@ -130,7 +135,8 @@ public final class Main {
             .mapToObj(i -> drawn.get(i * lanes + lane))
             .toList();
     var run = new FaultRun(LAUNCHER, folder, 2 + lane % 3, seed * 1000 + lane, true);
-    return report(Verdict.of(run.play(share), !ignoreStalls));
+    return report(
+        Verdict.of(run.play(share, Instant.now().plusSeconds(60L * minutes)), !ignoreStalls));
   }
 
   private static int report(Verdict verdict) {

@@ -13,6 +13,7 @@ import io.anabranch.checker.history.Row.Account;
 import io.anabranch.checker.history.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -148,13 +149,14 @@ final class PlantedBugs {
 
   private void dropAnEarlierCommit() {
     Read read = pausedBranch();
-    Write later = transferIn(read);
+    var laterOn = new HashSet<Integer>();
     undo(
         read,
         lastWrite(write ->
-            write.connection() == later.connection()
-                && write.id() < later.id()
-                && isOrdinary(write)));
+            isIn(read, write)
+                && isOrdinary(write)
+                && write.legs().size() == 1
+                && !laterOn.add(write.connection())));
   }
 
   private void lowerP(Predicate<Positions> chosen) {
@@ -226,11 +228,14 @@ final class PlantedBugs {
   }
 
   private Write transferIn(Read read) {
-    return lastWrite(write ->
-        write.positions().size() == 2
-            && isOrdinary(write)
-            && write.positions().entrySet().stream()
-                .allMatch(at -> at.getValue() <= read.before().get(at.getKey())));
+    return lastWrite(
+        write -> write.positions().size() == 2 && isOrdinary(write) && isIn(read, write));
+  }
+
+  private static boolean isIn(Read read, Write write) {
+    return !write.positions().isEmpty()
+        && write.positions().entrySet().stream()
+            .allMatch(at -> at.getValue() <= read.before().get(at.getKey()));
   }
 
   /** Branches have their own values for the first accounts. */

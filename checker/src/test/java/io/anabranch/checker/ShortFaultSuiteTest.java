@@ -2,6 +2,7 @@ package io.anabranch.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.checker.check.Findings;
 import io.anabranch.checker.check.Rule;
 import io.anabranch.checker.check.Verdict;
 import io.anabranch.checker.faults.FaultRun;
@@ -9,6 +10,7 @@ import io.anabranch.checker.faults.Scenarios;
 import io.anabranch.checker.history.Event;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,13 +37,17 @@ class ShortFaultSuiteTest {
           "log trimmed while the branch cluster is down",
           "kill everything");
   private static List<Event> history;
+  private static Findings unplanted;
 
   @BeforeAll
   static void playFaults() throws Exception {
     Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
     history =
         new FaultRun(Path.of("..", "anabranch"), folder, 2, 1, false)
-            .play(FAULTS.stream().map(name -> Scenarios.matching(name).getFirst()).toList());
+            .play(
+                FAULTS.stream().map(name -> Scenarios.matching(name).getFirst()).toList(),
+                Instant.MAX);
+    unplanted = Verdict.of(history, true).findings();
   }
 
   @Test
@@ -56,6 +62,6 @@ class ShortFaultSuiteTest {
   void aPlantedBugIsFound(Rule rule) {
     List<Event> planted = new PlantedBugs(history).breaking(rule);
     assertThat(Verdict.of(planted, true).findings().count(rule))
-        .isGreaterThan(Verdict.of(history, true).findings().count(rule));
+        .isGreaterThan(unplanted.count(rule));
   }
 }

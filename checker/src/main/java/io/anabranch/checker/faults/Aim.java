@@ -26,7 +26,7 @@ record Aim(String point, Side side, Course course) {
                 Side.CONTROL,
                 Course.CANCELLED,
                 "catalog.switch.cancelling catalog.switch.cancelled"),
-            of(Side.PRODUCTION, Course.CONTESTED, "switch.objecting switch.disarming"),
+            of(Side.PRODUCTION, Course.CONTESTED, "switch.objecting"),
             of(
                 Side.PRODUCTION,
                 Course.ANY,

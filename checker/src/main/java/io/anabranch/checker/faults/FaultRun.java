@@ -26,8 +26,12 @@ public record FaultRun(Path launcher, Path folder, int shards, long seed, boolea
 
   private static final int CLIENT_PAUSE_MILLIS = 20;
 
-  /** Returns the history, which is also left in the folder with the nodes' logs. */
-  public List<Event> play(List<Scenario> scenarios) throws IOException, SQLException {
+  /**
+   * Returns the history, which is also left in the folder with the nodes' logs. No fault begins
+   * after {@code lastStart}.
+   */
+  public List<Event> play(List<Scenario> scenarios, Instant lastStart)
+      throws IOException, SQLException {
     Path file = Files.createDirectories(folder).resolve("history.jsonl");
     var tool = new Tool(launcher, folder);
     try (var history = new History(file);
@@ -45,7 +49,8 @@ public record FaultRun(Path launcher, Path folder, int shards, long seed, boolea
         var random = new SplittableRandom(seed);
         for (Scenario scenario : scenarios) {
           Patience.sleep(random.nextInt(2000));
-          if (workload.isBroken()
+          if (Instant.now().isAfter(lastStart)
+              || workload.isBroken()
               || !play(scenario, new Stage(cluster, workload, random.split()), history)) {
             break;
           }

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 /** Every fault of the long suite. */
 public final class Scenarios {
   private static final Aim SEED_COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
+  private static final Aim DISARMING = new Aim("switch.disarming", Side.PRODUCTION, Course.DIRECT);
   private final List<Scenario> all = new ArrayList<>();
 
   private Scenarios() {
@@ -24,6 +25,8 @@ public final class Scenarios {
       add("crash at " + aim, stage -> stage.aim(aim, Machine::kill));
       add("freeze at " + aim, stage -> stage.aim(aim, machine -> freeze(stage, machine)));
     }
+    add("crash at " + DISARMING, stage -> abandonSwap(stage, Machine::kill));
+    add("freeze at " + DISARMING, stage -> abandonSwap(stage, machine -> freeze(stage, machine)));
   }
 
   /** Returns the scenarios whose whole name matches the regular expression. */
@@ -237,6 +240,15 @@ public final class Scenarios {
     }
     Patience.sleep(stage.random().nextInt(400, 5000));
     machine.resume();
+  }
+
+  /** Freezes the catalog with production's shards armed, until one of them gives the attempt up. */
+  private static void abandonSwap(Stage stage, Stage.Harm harm) throws IOException {
+    // Waiting for this first makes the next armed switch a merge, and not a branch's DDL.
+    stage.aim(new Aim("switch.ready", Side.PRODUCTION, Course.DIRECT), _ -> {});
+    stage.aim(
+        new Aim("catalog.switch.armed", Side.CONTROL, Course.DIRECT),
+        _ -> stage.aim(DISARMING, harm));
   }
 
   private static void losePower(List<Machine> machines) {

@@ -80,7 +80,7 @@ record Tables(String prefix, int accounts) {
                     rewrite),
             "ALTER TABLE @entries DROP CONSTRAINT @entries_%d, DROP COLUMN stamp, ADD COLUMN %s, ADD CONSTRAINT @entries_%d CHECK (write_id > -%d)"
                 .formatted(old, stamp("amount", next), next, next),
-            "CREATE INDEX IF NOT EXISTS @by_amount_%d ON @accounts (amount, %s)"
+            "CREATE UNIQUE INDEX IF NOT EXISTS @by_amount_%d ON @accounts (amount, %s, account)"
                 .formatted(next, next % 2 == 0 ? "version" : "balance"),
             "DROP INDEX IF EXISTS @by_amount_%d".formatted(old))
         .map(this::named)
