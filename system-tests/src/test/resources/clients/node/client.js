@@ -19,6 +19,10 @@ async function main() {
   await client.query("ROLLBACK");
   const paged = await client.query({ text: "SELECT id FROM notes ORDER BY id LIMIT $1", values: [5], rows: 2 });
   assert.deepEqual(paged.rows, [{ id: 1 }, { id: 2 }, { id: 3 }]);
+  const listed = "SELECT id FROM notes WHERE id = ANY($1) AND body = ANY($2::text[]) ORDER BY id";
+  assert.deepEqual((await client.query(listed, [[3, 1, 9], ['"a\\', note.body]])).rows, [{ id: 1 }, { id: 3 }]);
+  assert.deepEqual((await client.query(listed, [[], [note.body]])).rows, []);
+  await assert.rejects(client.query(listed, ["1 2", []]), { code: "22P02" });
   await client.end();
   console.log("done");
 }

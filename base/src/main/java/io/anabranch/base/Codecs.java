@@ -1,18 +1,18 @@
 package io.anabranch.base;
-import java.lang.reflect.Type;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 
 import com.google.common.primitives.Primitives;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -85,7 +85,7 @@ final class Codecs {
 
   private static final Set<Class<?>> PREPARED = ConcurrentHashMap.newKeySet();
 
-private Codecs() {}
+  private Codecs() {}
 
   static Codec of(Class<?> type) {
     return BY_CLASS.get(type);
@@ -107,19 +107,19 @@ private Codecs() {}
   }
 
   static void prepare(Type type) {
-  if (type instanceof ParameterizedType generic) {
-    Stream.of(generic.getActualTypeArguments()).forEach(Codecs::prepare);
-  } else if (type instanceof Class<?> plain && PREPARED.add(plain)) {
-    if (of(plain) instanceof RecordCodec record) {
-      record.resolve();
-      Stream.of(plain.getRecordComponents()).forEach(field -> prepare(field.getGenericType()));
-    } else if (plain.isSealed() && !plain.isEnum()) {
-      Stream.of(plain.getPermittedSubclasses()).forEach(Codecs::prepare);
+    if (type instanceof ParameterizedType generic) {
+      Stream.of(generic.getActualTypeArguments()).forEach(Codecs::prepare);
+    } else if (type instanceof Class<?> plain && PREPARED.add(plain)) {
+      if (of(plain) instanceof RecordCodec record) {
+        record.resolve();
+        Stream.of(plain.getRecordComponents()).forEach(field -> prepare(field.getGenericType()));
+      } else if (plain.isSealed() && !plain.isEnum()) {
+        Stream.of(plain.getPermittedSubclasses()).forEach(Codecs::prepare);
+      }
     }
   }
-}
 
-static boolean isNullable(AnnotatedType type) {
+  static boolean isNullable(AnnotatedType type) {
     return type.isAnnotationPresent(Nullable.class);
   }
 

@@ -91,9 +91,11 @@ final class RecordCodec implements Codec {
     }
   }
 
-  void resolve() { var _ = fields.get(); }
+  void resolve() {
+    var _ = fields.get();
+  }
 
-private Field[] resolveFields() {
+  private Field[] resolveFields() {
     return Stream.of(type.getRecordComponents()).map(this::field).toArray(Field[]::new);
   }
 

@@ -23,10 +23,14 @@ public final class Wire {
     return Bytes.wrap(out.toArray());
   }
 
-  /** Builds a type's codecs now, so that its first use is prompt and an unfit type is found early. */
-public static void prepare(Class<?> type) { Codecs.prepare(type); }
+  /**
+   * Builds a type's codecs now, so that its first use is prompt and an unfit type is found early.
+   */
+  public static void prepare(Class<?> type) {
+    Codecs.prepare(type);
+  }
 
-/** Decodes all of the bytes, or throws {@link WireException}. */
+  /** Decodes all of the bytes, or throws {@link WireException}. */
   public static <T> T decode(Class<T> type, Bytes bytes) {
     return decode(type, bytes.array(), 0, bytes.length());
   }

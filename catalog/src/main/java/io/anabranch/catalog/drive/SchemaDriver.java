@@ -2,6 +2,7 @@ package io.anabranch.catalog.drive;
 
 import com.google.common.base.Ascii;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -154,7 +155,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
   }
 
-  private void plan(SchemaChange change, SwitchPlan.@Nullable Anchor anchor, List<String> notices) {
+  private void plan(
+      SchemaChange change, SwitchPlan.@Nullable Anchor anchor, List<SqlNotice> notices) {
     term.update(draft ->
         draft.put(
             new Switch(

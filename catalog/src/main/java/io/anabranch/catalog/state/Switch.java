@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.base.SqlNotice;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.List;
@@ -15,12 +16,12 @@ public record Switch(
     long id,
     DatabaseId database,
     SwitchPlan plan,
-    List<String> notices,
+    List<SqlNotice> notices,
     long openAttempt,
     long attempts,
     long longestBlockMicros,
     @Nullable Failure failure) {
-  public Switch(long id, DatabaseId database, SwitchPlan plan, List<String> notices) {
+  public Switch(long id, DatabaseId database, SwitchPlan plan, List<SqlNotice> notices) {
     this(id, database, plan, notices, 0, 0, 0, null);
   }
 

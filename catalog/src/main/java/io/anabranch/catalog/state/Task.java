@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.base.SqlNotice;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
@@ -55,7 +56,7 @@ public record Task(
       String id,
       String databaseName,
       long schemaVersion,
-      List<String> notices,
+      List<SqlNotice> notices,
       @Nullable Failure failure) {}
 
   public Task(String id, Branch branch, String user, Command command) {
@@ -66,7 +67,7 @@ public record Task(
     return done(0, List.of());
   }
 
-  public Result done(long schemaVersion, List<String> notices) {
+  public Result done(long schemaVersion, List<SqlNotice> notices) {
     return new Result(id, databaseName, schemaVersion, notices, null);
   }
 

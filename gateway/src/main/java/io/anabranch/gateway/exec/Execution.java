@@ -59,6 +59,10 @@ public final class Execution implements AutoCloseable {
     return computation == null ? values[slot] : computation.compute(this);
   }
 
+  public @Nullable List<?> array(int parameter) {
+    return (List<?>) values[parameter];
+  }
+
   public void load(List<Expr.Parameter> registers, List<Object> row) {
     for (int i = 0; i < registers.size(); i++) {
       values[registers.get(i).index()] = row.get(i);

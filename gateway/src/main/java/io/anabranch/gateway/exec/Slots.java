@@ -1,5 +1,6 @@
 package io.anabranch.gateway.exec;
 
+import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
@@ -35,6 +36,19 @@ public final class Slots {
 
   public Expr.Parameter computed(Type type, Computation computation) {
     return add(type, computation);
+  }
+
+  /** Marks a client's parameter as an array, which only {@link Execution#array} may read. */
+  public void holdsArray(int parameter) {
+    computations.set(
+        parameter,
+        _ -> {
+          throw misplacedArray();
+        });
+  }
+
+  public static SqlException misplacedArray() {
+    return SqlException.unsupported("an array parameter outside ANY and ALL");
   }
 
   int size() {

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.Settings;
@@ -34,7 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Conversation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
-  private static final int UNKNOWN_TYPE_OID = 705;
 
   private final Session session;
   private final Work work;
@@ -174,15 +174,12 @@ final class Conversation implements AutoCloseable {
   private void parse(Message message) {
     String name = message.string();
     String text = message.string();
+    List<@Nullable ParameterType> named = new ArrayList<>();
     List<@Nullable Type> declared = new ArrayList<>();
     for (int count = message.int16(); count > 0; count--) {
-      int oid = message.int32();
-      declared.add(
-          oid == 0 || oid == UNKNOWN_TYPE_OID
-              ? null
-              : Type.ofOid(oid)
-                  .orElseThrow(
-                      () -> SqlException.unsupported("a parameter of the type with OID " + oid)));
+      ParameterType type = ParameterType.ofOid(message.int32());
+      named.add(type);
+      declared.add(type == null ? null : type.element());
     }
     message.expectEnd();
     // Only the session that brings a statement in is charged for its memory.
@@ -196,20 +193,29 @@ final class Conversation implements AutoCloseable {
           if (shared != null) {
             runner.requireUsable(shared.statement());
           }
-          return new PreparedStatement(shared, parameterTypes(shared));
+          return new PreparedStatement(shared, named, parameterTypes(shared, named));
         });
     output.empty('1');
   }
 
-  private List<Type> parameterTypes(@Nullable SharedStatement shared) {
+  private List<ParameterType> parameterTypes(
+      @Nullable SharedStatement shared, List<@Nullable ParameterType> declared) {
     if (shared == null) {
       return List.of();
     }
-    return runner.canPlan(shared)
-        ? shared.plan(session).parameterTypes()
-        : shared.declaredTypes().stream()
-            .map(type -> Objects.requireNonNullElse(type, Type.TEXT))
-            .toList();
+    Planned plan = runner.canPlan(shared) ? shared.plan(session) : null;
+    List<ParameterType> types = new ArrayList<>();
+    for (int i = 0; i < shared.declaredTypes().size(); i++) {
+      ParameterType used =
+          plan == null
+              ? new ParameterType(Type.TEXT, false)
+              : new ParameterType(plan.parameterTypes().get(i), plan.arrayParameters().contains(i));
+      ParameterType sent =
+          Objects.requireNonNullElse(i < declared.size() ? declared.get(i) : null, used);
+      sent.requireUsableAs(used);
+      types.add(sent);
+    }
+    return types;
   }
 
   private void bind(Message message) {
@@ -254,7 +260,8 @@ final class Conversation implements AutoCloseable {
 
   private void describeStatement(PreparedStatement statement) {
     refreshFor(statement.shared);
-    List<Type> types = statement.describeParameters(parameterTypes(statement.shared));
+    List<ParameterType> types =
+        statement.describeParameters(parameterTypes(statement.shared, statement.declared));
     output.begin('t').int16(types.size());
     types.forEach(type -> output.int32(type.oid()));
     output.end();

@@ -41,6 +41,9 @@ final class PlanRunner {
     long startNanos = session.services().scheduler().nanos();
     for (int tries = 1; ; tries++) {
       Planned plan = statement.plan(session);
+      if (!plan.arrayParameters().isEmpty()) {
+        plan = statement.planFor(portal.arrayLengths(plan), session);
+      }
       int mark = work.mark();
       try {
         Portal.Started started = attempt(portal, plan, alone);
@@ -75,8 +78,7 @@ final class PlanRunner {
       portal.resultFormats.requireFor(columns.size(), "result columns");
     }
     enter(plan, alone && !reshaped);
-    Execution execution =
-        new Execution(session, plan.slots(), portal.parameters(plan.parameterTypes(), session));
+    Execution execution = new Execution(session, plan.slots(), portal.parameters(plan, session));
     try {
       Outcome outcome = plan.command().run(execution);
       RowSource rows = outcome.rows();

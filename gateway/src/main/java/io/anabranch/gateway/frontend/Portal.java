@@ -1,7 +1,9 @@
 package io.anabranch.gateway.frontend;
 
+import com.google.common.collect.Maps;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Exprs;
@@ -10,9 +12,12 @@ import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
-import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters, and once it has started, the rows that are still to be sent. */
@@ -29,6 +34,7 @@ final class Portal implements AutoCloseable {
   boolean finished;
   private final List<byte @Nullable []> parameters;
   private final Formats parameterFormats;
+  private @Nullable Map<Integer, SentArray> arrays;
 
   Portal(
       PreparedStatement statement,
@@ -45,31 +51,62 @@ final class Portal implements AutoCloseable {
    * Reads the parameters as the types that the present plan wants. They are kept undecoded because
    * a new plan may want others.
    */
-  List<Object> parameters(List<Type> types, Session session) {
-    ZoneId zone = session.settings().zone();
-    Object[] values = new Object[types.size()];
+  List<Object> parameters(Planned plan, Session session) {
+    Object[] values = new Object[plan.parameterTypes().size()];
     for (int i = 0; i < values.length; i++) {
-      byte[] raw = parameters.get(i);
-      if (raw == null) {
-        continue;
-      }
-      Type wanted = types.get(i);
-
-      if (!parameterFormats.isBinary(i)) {
-        values[i] = TextFormat.parse(wanted, Texts.fromUtf8(raw, 0, raw.length), zone);
-      } else {
-        Type sent = statement.parameterTypes.get(i);
-        Object value = BinaryFormat.parse(sent, raw);
-        values[i] =
-            sent.equals(wanted)
-                ? value
-                : Evaluator.constant(
-                    Typing.cast(Exprs.constant(sent, value), wanted),
-                    List.of(),
-                    session.work().environment());
+      if (!plan.arrayParameters().contains(i)) {
+        values[i] = decode(parameters.get(i), parameterFormats.isBinary(i), i, plan, session);
+      } else if (parameters.get(i) != null) {
+        SentArray array = Objects.requireNonNull(arrays(plan).get(i));
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (byte[] element : array.elements()) {
+          elements.add(decode(element, array.binary(), i, plan, session));
+        }
+        values[i] = elements;
       }
     }
     return Arrays.asList(values);
+  }
+
+  /** Returns the length of each array parameter that is not NULL. */
+  Map<Integer, Integer> arrayLengths(Planned plan) {
+    return Maps.transformValues(arrays(plan), array -> array.elements().size());
+  }
+
+  private Map<Integer, SentArray> arrays(Planned plan) {
+    if (arrays == null) {
+      Map<Integer, SentArray> split = new HashMap<>();
+      for (int i : plan.arrayParameters()) {
+        byte[] raw = parameters.get(i);
+        if (raw != null) {
+          split.put(
+              i,
+              SentArray.split(raw, parameterFormats.isBinary(i), statement.parameterTypes.get(i)));
+        }
+      }
+      arrays = split;
+    }
+    return arrays;
+  }
+
+  private @Nullable Object decode(
+      byte @Nullable [] raw, boolean binary, int parameter, Planned plan, Session session) {
+    if (raw == null) {
+      return null;
+    }
+    Type wanted = plan.parameterTypes().get(parameter);
+    if (!binary) {
+      return TextFormat.parse(
+          wanted, Texts.fromUtf8(raw, 0, raw.length), session.settings().zone());
+    }
+    Type sent = statement.parameterTypes.get(parameter).element();
+    Object value = BinaryFormat.parse(sent, raw);
+    return sent.equals(wanted)
+        ? value
+        : Evaluator.constant(
+            Typing.cast(Exprs.constant(sent, value), wanted),
+            List.of(),
+            session.work().environment());
   }
 
   long parameterBytes() {

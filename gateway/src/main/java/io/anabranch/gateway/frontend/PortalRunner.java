@@ -144,6 +144,7 @@ final class PortalRunner {
   }
 
   private Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
+    session.advisoryLocks().requireStillHeld();
     // No shard sees an EXPLAIN, so none could say that its plan is stale.
     if (statement.statement() instanceof SessionStatement.Explain) {
       session.database().refreshSchema();

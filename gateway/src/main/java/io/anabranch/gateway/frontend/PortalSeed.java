@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.plan.Planner;
@@ -48,11 +49,14 @@ record PortalSeed(Session session, Portal portal, SharedStatement statement, Wri
             schema,
             session.services().cluster().shardCount(),
             identities);
+    if (!plan.arrayParameters().isEmpty()) {
+      throw SqlException.unsupported("an array parameter in the first rows of a new table");
+    }
     if (plan.usesTables()) {
       session.work().requireNoDdl();
     }
     try (Execution execution =
-        new Execution(session, plan.slots(), portal.parameters(plan.parameterTypes(), session))) {
+        new Execution(session, plan.slots(), portal.parameters(plan, session))) {
       List<List<Object>> rows = new ArrayList<>();
       plan.command().run(execution).rows().drain(rows::add);
       return rows;

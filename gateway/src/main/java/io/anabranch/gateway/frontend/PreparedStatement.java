@@ -1,7 +1,6 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.model.type.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +13,19 @@ final class PreparedStatement {
   final @Nullable SharedStatement shared;
 
   /** The types in which the client encodes binary parameters. */
-  List<Type> parameterTypes;
+  List<ParameterType> parameterTypes;
+
+  /** The types that the client named itself, with null for the others. */
+  final List<@Nullable ParameterType> declared;
 
   private boolean parametersDescribed;
   private @Nullable List<ResultColumn> described;
 
-  PreparedStatement(@Nullable SharedStatement shared, List<Type> parameterTypes) {
+  PreparedStatement(
+      @Nullable SharedStatement shared,
+      List<@Nullable ParameterType> declared,
+      List<ParameterType> parameterTypes) {
+    this.declared = declared;
     this.shared = shared;
     this.parameterTypes = parameterTypes;
   }
@@ -29,7 +35,7 @@ final class PreparedStatement {
     return described == null ? planned : described;
   }
 
-  List<Type> describeParameters(List<Type> planned) {
+  List<ParameterType> describeParameters(List<ParameterType> planned) {
     if (!parametersDescribed) {
       parameterTypes = planned;
     }

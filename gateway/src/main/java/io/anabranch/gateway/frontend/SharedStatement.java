@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import com.google.common.math.IntMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.copy.CopyOut;
@@ -15,14 +16,22 @@ import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement and its newest plan, which every session of one database may use. */
 final class SharedStatement {
+  /** A plan for a longer array is too large to keep. */
+  private static final int LONGEST_KEPT = 256;
+
+  private record Sized(Map<Integer, Integer> capacities, Planned plan) {}
+
   private final Parsed parsed;
   private final List<@Nullable Type> declaredTypes;
   private volatile @Nullable Planned planned;
+  private volatile @Nullable Sized sized;
 
   /** A null type, or one that is left out, is inferred. */
   SharedStatement(Parsed parsed, List<@Nullable Type> declaredTypes) {
@@ -84,17 +93,45 @@ final class SharedStatement {
   Planned planOn(Schema schema, Session session) {
     Planned known = planned;
     if (known == null || known.schemaVersion() < schema.version()) {
-      int shardCount = session.services().cluster().shardCount();
-      known =
-          switch (statement()) {
-            case Copy.QueryOut copy ->
-                Planner.plan(copy.query(), declaredTypes, schema, shardCount);
-            case Copy.TableOut copy ->
-                Planner.plan(CopyOut.query(copy, schema), declaredTypes, schema, shardCount);
-            default -> Planner.plan(statement(), declaredTypes, schema, shardCount);
-          };
+      known = make(schema, Map.of(), session);
       planned = known;
     }
     return known;
+  }
+
+  /**
+   * Returns a plan that takes arrays of these lengths. The last one is kept and grows by doubling,
+   * so that a statement whose lengths vary is seldom planned again.
+   */
+  Planned planFor(Map<Integer, Integer> lengths, Session session) {
+    Schema schema = session.database().schema();
+    Sized known = sized;
+    Map<Integer, Integer> capacities = new HashMap<>(known == null ? Map.of() : known.capacities());
+    lengths.forEach((parameter, length) ->
+        capacities.merge(
+            parameter,
+            length > LONGEST_KEPT ? length : IntMath.ceilingPowerOfTwo(Math.max(1, length)),
+            Math::max));
+    if (known != null
+        && known.capacities().equals(capacities)
+        && known.plan().schemaVersion() >= schema.version()) {
+      return known.plan();
+    }
+    Planned plan = make(schema, capacities, session);
+    if (capacities.values().stream().allMatch(capacity -> capacity <= LONGEST_KEPT)) {
+      sized = new Sized(capacities, plan);
+    }
+    return plan;
+  }
+
+  private Planned make(Schema schema, Map<Integer, Integer> arrayCapacities, Session session) {
+    Statement toPlan =
+        switch (statement()) {
+          case Copy.QueryOut copy -> copy.query();
+          case Copy.TableOut copy -> CopyOut.query(copy, schema);
+          default -> statement();
+        };
+    return Planner.plan(
+        toPlan, declaredTypes, arrayCapacities, schema, session.services().cluster().shardCount());
   }
 }

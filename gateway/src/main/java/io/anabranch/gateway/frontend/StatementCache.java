@@ -66,7 +66,10 @@ public final class StatementCache {
 
   private static Portal textPortal(SharedStatement statement, List<byte @Nullable []> parameters) {
     return new Portal(
-        new PreparedStatement(statement, List.of()), parameters, Formats.TEXT, Formats.TEXT);
+        new PreparedStatement(statement, List.of(), List.of()),
+        parameters,
+        Formats.TEXT,
+        Formats.TEXT);
   }
 
   @Nullable SharedStatement find(

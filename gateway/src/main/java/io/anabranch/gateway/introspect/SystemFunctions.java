@@ -6,6 +6,7 @@ import static io.anabranch.model.type.Type.DOUBLE;
 import static io.anabranch.model.type.Type.INTEGER;
 import static io.anabranch.model.type.Type.TEXT;
 
+import com.google.common.math.DoubleMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Session;
@@ -14,6 +15,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +45,7 @@ public final class SystemFunctions {
 
   public static Optional<SystemFunction> find(String name) {
     if (!FUNCTIONS.containsKey(name)
-        && name.matches("pg_.*_size|pg_size_pretty|has_.*_privilege|nextval|currval|lastval")) {
+        && name.matches("pg_.*_size|has_.*_privilege|nextval|currval|lastval")) {
       throw SqlException.unsupported("function " + name);
     }
     return Optional.ofNullable(FUNCTIONS.get(name));
@@ -209,6 +211,8 @@ public final class SystemFunctions {
         List.of(BIGINT),
         1,
         _ -> true);
+    define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
+    define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
     define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("obj_description shobj_description", TEXT, List.of(BIGINT, TEXT), 1, _ -> null);
     define("pg_get_function_result pg_get_function_arguments", TEXT, List.of(BIGINT), 1, _ -> null);
@@ -302,6 +306,33 @@ public final class SystemFunctions {
         call ->
             relation(call).map(relation -> SqlPrinter.identifier(relation.name())).orElse(null));
     define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
+  }
+
+  /** Lets psql's {@code \dt+} show its other columns. */
+  private static @Nullable Object unknownSize(SystemFunction.Call call) {
+    call.execution()
+        .once(
+            "sizes",
+            Boolean.class,
+            () -> {
+              call.session()
+                  .warn(
+                      new SqlException(
+                          SqlState.FEATURE_NOT_SUPPORTED,
+                          "pg_table_size is not supported, and gives NULL"));
+              return true;
+            });
+    return null;
+  }
+
+  private static String prettySize(long bytes) {
+    List<String> units = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
+    double size = (double) bytes;
+    int unit = 0;
+    for (; unit < units.size() - 1 && Math.round(Math.abs(size)) >= 10 * 1024; unit++) {
+      size /= 1024;
+    }
+    return DoubleMath.roundToLong(size, RoundingMode.HALF_UP) + " " + units.get(unit);
   }
 
   private static void defineArrayFunctions() {

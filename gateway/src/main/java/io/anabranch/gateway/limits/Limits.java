@@ -15,6 +15,8 @@ public final class Limits {
   /** The heap that is set aside for each byte of a statement, for its syntax tree and plan. */
   public static final int HEAP_PER_STATEMENT_BYTE = 12;
 
+  public static final int ARRAY_ELEMENTS = 65_535;
+
   public static final int CONNECTIONS = 4096;
 
   /** Prepared statements, and portals, of one connection. */

@@ -104,7 +104,23 @@ final class Constraints {
       return new KeySpan.Edge(new Formula(value), false);
     }
     value = operand(part, inclusive);
+    if (value == null) {
+      value = widenedBound(part, strict, inclusive);
+    }
     return value == null ? null : new KeySpan.Edge(new Formula(value), true);
+  }
+
+  private @Nullable Expr widenedBound(
+      Expr part, Expr.Comparison strict, Expr.Comparison inclusive) {
+    for (Type wider : WidenedBounds.widerThan(part.type())) {
+      for (Expr.Comparison comparison : List.of(Expr.Comparison.EQUAL, strict, inclusive)) {
+        Expr value = operand(new Expr.Cast(wider, part, false), comparison);
+        if (value != null) {
+          return WidenedBounds.bound(value, part.type(), strict == Expr.Comparison.GREATER);
+        }
+      }
+    }
+    return null;
   }
 
   /** Finds x in a condition {@code part comparison x}, written either way round. */
@@ -116,7 +132,7 @@ final class Constraints {
             && isKeyValue(compare.right(), part)) {
           return compare.right();
         }
-        if (compare.comparison() == mirrored(comparison)
+        if (compare.comparison() == comparison.mirrored()
             && isPart(compare.right(), part)
             && isKeyValue(compare.left(), part)) {
           return compare.left();
@@ -139,15 +155,5 @@ final class Constraints {
     return alike
         && Exprs.columns(value).isEmpty()
         && Exprs.volatility(value) != Volatility.VOLATILE;
-  }
-
-  private static Expr.Comparison mirrored(Expr.Comparison comparison) {
-    return switch (comparison) {
-      case LESS -> Expr.Comparison.GREATER;
-      case LESS_OR_EQUAL -> Expr.Comparison.GREATER_OR_EQUAL;
-      case GREATER -> Expr.Comparison.LESS;
-      case GREATER_OR_EQUAL -> Expr.Comparison.LESS_OR_EQUAL;
-      case EQUAL, NOT_EQUAL, DISTINCT -> comparison;
-    };
   }
 }

@@ -57,7 +57,10 @@ final class GatewayTerms {
       case Term.Call call -> call(call);
       case Term.Cast cast -> cast(cast);
       case Term.Subquery subquery -> subquery(subquery);
-      case Term.Quantified quantified when !names.isOnShards() -> quantified(quantified);
+      case Term.Quantified quantified -> {
+        Expr overParameter = names.planning.arrays.bind(quantified, binder);
+        yield overParameter != null || names.isOnShards() ? overParameter : quantified(quantified);
+      }
       case Term.Form form when form.kind() == Term.Form.Kind.ARRAY -> array(form.operands());
       case Term.Subscript subscript ->
           element(

@@ -36,10 +36,9 @@ final class Outputs {
             });
         continue;
       }
-      boolean untyped =
-          term instanceof Term.Text || term instanceof Term.Null || term instanceof Term.Parameter;
+
       Expr value =
-          untyped && values.size() < hints.size()
+          isUntyped(term) && values.size() < hints.size()
               ? binder.bindAs(term, Type.of(hints.get(values.size()).kind()), "SELECT")
               : binder.bind(term);
       ResultColumn.Origin origin =
@@ -54,6 +53,10 @@ final class Outputs {
           SqlState.TOO_MANY_COLUMNS,
           "target lists can have at most " + Limits.RESULT_COLUMNS + " entries");
     }
+  }
+
+  static boolean isUntyped(Term term) {
+    return term instanceof Term.Text || term instanceof Term.Null || term instanceof Term.Parameter;
   }
 
   List<Type> types() {

@@ -6,17 +6,20 @@ import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.type.Type;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement planned on one version of a schema. Sessions share it.
  *
+ * @param arrayParameters the parameters that are arrays of their type
  * @param columns the result's columns, or null if the statement gives no rows
  * @param verb what to call it when a read-only transaction refuses it
  */
 public record Planned(
     long schemaVersion,
     List<Type> parameterTypes,
+    Set<Integer> arrayParameters,
     Slots slots,
     @Nullable List<ResultColumn> columns,
     Command command,

@@ -18,6 +18,7 @@ import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -27,10 +28,19 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   private Planner() {}
 
-  /** Plans a query, a write, SHOW or EXPLAIN. A null parameter type is to be inferred. */
+  /**
+   * Plans a query, a write, SHOW or EXPLAIN. A null parameter type is to be inferred.
+   *
+   * @param arrayCapacities by array parameter, how many elements the plan must take, if more than
+   *     one
+   */
   public static Planned plan(
-      Statement statement, List<@Nullable Type> declaredParameters, Schema schema, int shardCount) {
-    Planning planning = new Planning(schema, shardCount, declaredParameters);
+      Statement statement,
+      List<@Nullable Type> declaredParameters,
+      Map<Integer, Integer> arrayCapacities,
+      Schema schema,
+      int shardCount) {
+    Planning planning = new Planning(schema, shardCount, declaredParameters, arrayCapacities);
     return switch (statement) {
       case Query query ->
           reading(
@@ -59,7 +69,7 @@ public final class Planner {
       Schema schema,
       int shardCount,
       ToLongFunction<Column> identities) {
-    Planning planning = new Planning(schema, shardCount, declaredParameters);
+    Planning planning = new Planning(schema, shardCount, declaredParameters, Map.of());
     Relation rows =
         new InsertPlanner(
                 planning,
@@ -89,6 +99,7 @@ public final class Planner {
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),
+        planning.arrays.used(),
         planning.slots,
         plan.columns(),
         execution -> new Outcome(command, count, plan.rows().open(execution)),
@@ -101,6 +112,7 @@ public final class Planner {
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),
+        planning.arrays.used(),
         planning.slots,
         plan.returning().isEmpty() ? null : plan.returning(),
         plan.command(),

@@ -10,6 +10,7 @@ import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned. */
@@ -18,15 +19,21 @@ final class Planning {
   final int shardCount;
   final Slots slots;
   final Parameters parameters;
+  final ArrayParameters arrays;
   final List<String> steps = new ArrayList<>();
   int tableReads;
   boolean locks;
   boolean readsCatalogs;
 
-  Planning(Schema schema, int shardCount, List<@Nullable Type> declaredParameters) {
+  Planning(
+      Schema schema,
+      int shardCount,
+      List<@Nullable Type> declaredParameters,
+      Map<Integer, Integer> arrayCapacities) {
     this.schema = schema;
     this.shardCount = shardCount;
     this.slots = new Slots(declaredParameters.size());
+    this.arrays = new ArrayParameters(slots, arrayCapacities);
     this.parameters = new Parameters(declaredParameters);
   }
 

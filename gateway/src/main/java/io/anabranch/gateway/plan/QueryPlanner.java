@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -182,8 +183,11 @@ final class QueryPlanner {
             null,
             query.locking());
     QueryPlan united = plan(first, names.inner(), hints);
+    Set<Integer> untyped = untypedOutputs(first);
     for (Query.Union union : query.unions()) {
-      united = unite(united, plan(union.query(), names.inner(), united.types()), union.all());
+      QueryPlan right = plan(union.query(), names.inner(), united.types());
+      united = unite(united, untyped, right, union.all());
+      untyped = Set.of();
     }
     names.add("*UNION*", united.columns(), Set.of());
     Outputs outputs =
@@ -198,7 +202,16 @@ final class QueryPlanner {
         finish(united.rows(), false, united.types(), order, Paging.of(query, names)));
   }
 
-  private QueryPlan unite(QueryPlan left, QueryPlan right, boolean all) {
+  /** Returns the places of the bare literals, which take their types from the other side. */
+  private static Set<Integer> untypedOutputs(Query query) {
+    return IntStream.range(0, query.outputs().size())
+        .takeWhile(i -> !(query.outputs().get(i).value() instanceof Term.Star))
+        .filter(i -> Outputs.isUntyped(query.outputs().get(i).value()))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private QueryPlan unite(QueryPlan left, Set<Integer> untyped, QueryPlan right, boolean all) {
     if (left.columns().size() != right.columns().size()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "each UNION query must have the same number of columns");
@@ -210,7 +223,9 @@ final class QueryPlanner {
                     left.columns().get(i).name(),
                     Typing.commonType(
                         List.of(
-                            new Expr.Constant(left.types().get(i), null),
+                            untyped.contains(i)
+                                ? Exprs.NULL
+                                : new Expr.Constant(left.types().get(i), null),
                             new Expr.Constant(right.types().get(i), null)),
                         "UNION")))
             .toList();

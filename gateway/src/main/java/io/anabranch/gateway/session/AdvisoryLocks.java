@@ -3,7 +3,9 @@ package io.anabranch.gateway.session;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.wire.FatalException;
 import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -73,19 +75,55 @@ public final class AdvisoryLocks {
     return true;
   }
 
+  /**
+   * Ends the session if it has lost a lock, as a failover of PostgreSQL would. Taking the lock
+   * again would hide that another session may have held it meanwhile.
+   */
+  public void requireStillHeld() {
+    for (Held lock : held.values()) {
+      try {
+        probe(lock.transaction());
+      } catch (SqlException e) {
+        if (e.state() != SqlState.SERIALIZATION_FAILURE) {
+          throw e;
+        }
+        throw new FatalException(
+            new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "terminating connection because its advisory locks were lost",
+                e.getMessage(),
+                "Connect again, and take the locks again."));
+      }
+    }
+  }
+
   public void unlockAll() {
     held.values().forEach(lock -> lock.transaction().rollback());
     held.clear();
   }
 
+  /** A shard refuses any statement of a transaction whose locks it no longer has. */
+  private void probe(Transaction transaction) {
+    while (true) {
+      try {
+        acquire(transaction, List.of(), false);
+        return;
+      } catch (StaleSchemaException _) {
+        session.cancellation().check();
+      }
+    }
+  }
+
   private boolean lock(Transaction transaction, List<Object> key, boolean wait) {
+    return acquire(transaction, List.of(Bytes.utf8(key.toString())), wait) == 1;
+  }
+
+  private long acquire(Transaction transaction, List<Bytes> keys, boolean wait) {
     Plan plan =
         new Plan(session.database().schema().version(), new Operation.Advisory(wait), List.of());
-    Arguments arguments =
-        plan.arguments(List.of(), session.work().environment())
-            .withKeys(List.of(Bytes.utf8(key.toString())));
+    Arguments arguments = plan.arguments(List.of(), session.work().environment()).withKeys(keys);
     try (Result result = transaction.execute(plan, Map.of(SHARD, arguments))) {
-      return result.count() == 1;
+      return result.count();
     }
   }
 }

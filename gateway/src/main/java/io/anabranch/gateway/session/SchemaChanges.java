@@ -2,6 +2,7 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
@@ -34,7 +35,7 @@ public final class SchemaChanges {
   }
 
   /** Applies the statements as one change, and returns its notices. */
-  List<String> apply(Session session, List<String> statements) {
+  List<SqlNotice> apply(Session session, List<String> statements) {
     String id = new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
     var run =
         new DdlRequests.RunDdl(
@@ -56,12 +57,13 @@ public final class SchemaChanges {
           && scheduler.nanos() - lastNotice > NOTICE_GAP.toNanos()) {
         lastNotice = scheduler.nanos();
         session.notice(
-            String.format(
-                Locale.ROOT,
-                "rewritten %,d of %,d rows (%d%%)",
-                progress.rowsCopied(),
-                progress.rowsTotal(),
-                Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal())));
+            SqlNotice.plain(
+                String.format(
+                    Locale.ROOT,
+                    "rewritten %,d of %,d rows (%d%%)",
+                    progress.rowsCopied(),
+                    progress.rowsTotal(),
+                    Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal()))));
       }
     }
   }

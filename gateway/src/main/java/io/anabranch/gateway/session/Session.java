@@ -1,6 +1,7 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.DatabaseClient;
@@ -88,9 +89,9 @@ public final class Session {
   }
 
   /** Sends a notice at once, since it may report on work that goes on. */
-  public void notice(String text) {
+  public void notice(SqlNotice notice) {
     if (settings().wantsNotices()) {
-      client.notice(text);
+      client.notice(notice);
       client.flush();
     }
   }

@@ -16,6 +16,11 @@ public final class Message {
     this.body = body;
   }
 
+  /** Reads a value that is laid out as a message is. */
+  public static Message within(byte[] value) {
+    return new Message('B', ByteBuffer.wrap(value));
+  }
+
   public char type() {
     return type;
   }

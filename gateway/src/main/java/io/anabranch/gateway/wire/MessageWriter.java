@@ -1,7 +1,7 @@
 package io.anabranch.gateway.wire;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
+import io.anabranch.base.SqlNotice;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -103,8 +103,8 @@ public final class MessageWriter {
     report('N', "WARNING", warning, null);
   }
 
-  public void notice(String text) {
-    report('N', "NOTICE", new SqlException(SqlState.SUCCESSFUL_COMPLETION, text), null);
+  public void notice(SqlNotice notice) {
+    report('N', "NOTICE", new SqlException(notice.state(), notice.message()), null);
   }
 
   private void report(char type, String severity, SqlException report, @Nullable String context) {

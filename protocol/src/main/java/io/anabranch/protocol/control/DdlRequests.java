@@ -1,5 +1,6 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.base.SqlNotice;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
@@ -46,5 +47,5 @@ public final class DdlRequests {
       long rowsCopied,
       long rowsTotal,
       long schemaVersion,
-      List<String> notices) {}
+      List<SqlNotice> notices) {}
 }

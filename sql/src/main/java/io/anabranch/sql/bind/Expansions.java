@@ -5,10 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Term.Form.Kind;
 import io.anabranch.sql.syntax.TypeName;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -16,10 +13,6 @@ import java.util.stream.Stream;
 final class Expansions {
   private static final int MAX_ROW_FIELDS = 32;
   private static final int MAX_ELEMENTS = 500_000;
-  private static final Pattern ELEMENT =
-      Pattern.compile(
-          "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<bare>[^\",{}\\\\]++))(?<end>,|\\z)",
-          Pattern.DOTALL);
 
   private Expansions() {}
 
@@ -92,7 +85,10 @@ final class Expansions {
   private static List<Term> elements(Term array) {
     return switch (array) {
       case Term.Form form when form.kind() == Kind.ARRAY -> form.operands();
-      case Term.Text text -> literalElements(text.value().strip());
+      case Term.Text text ->
+          ArrayLiterals.elements(text.value(), MAX_ELEMENTS).stream()
+              .<Term>map(element -> element == null ? new Term.Null() : new Term.Text(element))
+              .toList();
       case Term.Cast(Term operand, TypeName type) when type.array() ->
           elements(operand).stream()
               .<Term>map(element ->
@@ -102,39 +98,10 @@ final class Expansions {
       default ->
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,
-              "ANY or ALL on an array that is not written out is not supported",
+              "ANY or ALL on an array that is neither written out nor a parameter is not supported",
               null,
               "Use IN ($1, $2, ...).");
     };
-  }
-
-  private static List<Term> literalElements(String text) {
-    var malformed =
-        new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal");
-    if (!text.startsWith("{") || !text.endsWith("}")) {
-      throw malformed;
-    }
-    String inside = text.substring(1, text.length() - 1).strip();
-    List<Term> elements = new ArrayList<>();
-    Matcher element = ELEMENT.matcher(inside);
-    for (boolean more = !inside.isEmpty(); more; more = element.group("end").equals(",")) {
-      if (!element.find()) {
-        throw malformed;
-      }
-      if (elements.size() >= MAX_ELEMENTS) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "an array has more than " + MAX_ELEMENTS + " elements");
-      }
-      String bare = element.group("bare");
-      elements.add(
-          bare == null
-              ? new Term.Text(element.group("quoted").replaceAll("(?s)\\\\(.)", "$1"))
-              : bare.strip().equalsIgnoreCase("null")
-                  ? new Term.Null()
-                  : new Term.Text(bare.strip()));
-    }
-    return elements;
   }
 
   private static Term compare(String symbol, Term left, Term right) {

@@ -1,6 +1,7 @@
 package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -17,7 +18,7 @@ final class SchemaDraft {
   private final EditContext context;
   private final List<TableDraft> tables = new ArrayList<>();
   private final List<TableChange> dropped = new ArrayList<>();
-  private final List<String> notices = new ArrayList<>();
+  private final List<SqlNotice> notices = new ArrayList<>();
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
@@ -120,15 +121,21 @@ final class SchemaDraft {
     if (!skip) {
       throw error;
     }
-    notice(error.getMessage() + ", skipping");
+    // PostgreSQL gives a code only to what exists already.
+    boolean exists =
+        error.state() == SqlState.DUPLICATE_TABLE || error.state() == SqlState.DUPLICATE_COLUMN;
+    notices.add(
+        new SqlNotice(
+            exists ? error.state() : SqlState.SUCCESSFUL_COMPLETION,
+            error.getMessage() + ", skipping"));
   }
 
   void notice(String text) {
-    notices.add(text);
+    notices.add(SqlNotice.plain(text));
   }
 
-  List<String> takeNotices() {
-    List<String> taken = List.copyOf(notices);
+  List<SqlNotice> takeNotices() {
+    List<SqlNotice> taken = List.copyOf(notices);
     notices.clear();
     return taken;
   }

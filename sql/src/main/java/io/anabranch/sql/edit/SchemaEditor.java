@@ -1,6 +1,7 @@
 package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
@@ -24,7 +25,7 @@ public final class SchemaEditor {
   }
 
   /** The net change of some statements, and the notices that they raised. */
-  public record Result(SchemaChange change, List<String> notices) {}
+  public record Result(SchemaChange change, List<SqlNotice> notices) {}
 
   /** Applies a script that holds only DDL. */
   public static Result apply(Schema schema, String sql, EditContext context) {
@@ -44,12 +45,12 @@ public final class SchemaEditor {
    * Checks the statements of an open transaction, whose tables may still lack a primary key, and
    * returns the last one's notices.
    */
-  public static List<String> checkSoFar(Schema schema, List<Ddl> statements) {
+  public static List<SqlNotice> checkSoFar(Schema schema, List<Ddl> statements) {
     // Real ids are positive, so these stand-ins meet none of them.
     SchemaEditor editor =
         new SchemaEditor(
             schema, new EditContext(new AtomicLong()::decrementAndGet, Instant.EPOCH, 0));
-    List<String> notices = List.of();
+    List<SqlNotice> notices = List.of();
     for (Ddl statement : statements) {
       editor.run(statement);
       notices = editor.schema.takeNotices();

@@ -62,10 +62,12 @@ class ClientToolsTest {
                 "-c",
                 "\\d+ files",
                 "-c",
+                "\\dt+",
+                "-c",
                 "\\l")
             .succeeded();
     assertThat(out).hasContent("1,\"a,b\"\n2,\n");
-    assertThat(output).contains("COPY 2", "Access method: heap", " production ");
+    assertThat(output).contains("COPY 2", "Access method: heap", " permanent ", " production ");
     cluster.ok("branch", "create", "listed");
     assertThat(Program.psql(cluster.url("listed"), "-c", "\\l", "-c", "\\dt").succeeded())
         .contains(" listed ", " files ");
@@ -307,6 +309,27 @@ class ClientToolsTest {
           "55P03", "lock", () -> Sql.execute(second, "SET lock_timeout = 50; DELETE FROM jobs"));
       assertThat(Sql.query(first, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("t");
       assertThat(Sql.query(second, "SELECT pg_try_advisory_xact_lock(5)")).containsExactly("f");
+    }
+  }
+
+  @Test
+  void aSessionThatLosesItsAdvisoryLockIsEnded() throws Exception {
+    try (Connection holder = cluster.connect(TestCluster.PRODUCTION);
+        Connection other = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(holder, "SELECT pg_advisory_lock(6)");
+      Sql.execute(other, "CREATE TABLE guarded (k int PRIMARY KEY)");
+      Sql.execute(holder, "INSERT INTO guarded VALUES (1)");
+      assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(6)")).containsExactly("f");
+
+      cluster.kill(cluster.leader(TestCluster.PRODUCTION, 0));
+      cluster.up();
+      assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(6)")).containsExactly("t");
+      Sql.assertFails(
+          "08006",
+          "advisory locks were lost",
+          () -> Sql.execute(holder, "INSERT INTO guarded VALUES (2)"));
+      assertThat(holder.isValid(5)).isFalse();
+      assertThat(Sql.query(other, "SELECT k FROM guarded")).containsExactly("1");
     }
   }
 

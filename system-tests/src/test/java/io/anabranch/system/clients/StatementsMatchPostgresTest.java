@@ -7,11 +7,17 @@ import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,6 +71,125 @@ class StatementsMatchPostgresTest {
         assertThat(Sql.query(ours, sql)).as(sql).isEqualTo(Sql.query(theirs, sql));
       }
     }
+  }
+
+  /** The driver sends arrays of int4 and text in binary, and the others as text. */
+  @Test
+  void arrayParametersFindTheSameRows() throws Exception {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
+        Connection theirs = postgres.connect()) {
+      for (Connection connection : List.of(ours, theirs)) {
+        Sql.execute(
+            connection,
+            "CREATE TABLE listed (k int PRIMARY KEY, n bigint, t varchar(8))",
+            "CREATE INDEX ON listed (t)",
+            "INSERT INTO listed SELECT g, nullif(g % 9, 4), nullif(g % 7, 3) || ', x' FROM generate_series(0, 399) g");
+      }
+      var random = new SplittableRandom(1);
+      for (int i = 0; i < 600; i++) {
+        String column = pick(random, "k", "k", "n", "t");
+        String type =
+            column.equals("t")
+                ? pick(random, "text", "varchar")
+                : pick(random, "int4", "int8", "numeric");
+        Object[] elements =
+            random.nextInt(20) == 0
+                ? null
+                : random
+                    .ints(pick(random, 0, 1, 2, 3, 5, 9, 300), 0, pick(random, 8, 500))
+                    .mapToObj(value ->
+                        value == 7
+                            ? null
+                            : column.equals("t") ? value + ", x" : String.valueOf(value))
+                    .toArray();
+        String test =
+            column
+                + pick(random, " = ANY", " = ANY", " <> ALL", " <> ANY", " >= ALL")
+                + pick(random, "(?)", "(?::" + type + "[])");
+        String sql =
+            pick(
+                    random,
+                    "SELECT k FROM listed WHERE %s ORDER BY k",
+                    "SELECT %s FROM listed ORDER BY k",
+                    "SELECT count(*) FROM listed WHERE NOT %s")
+                .formatted(test);
+        assertThat(withArray(ours, sql, type, elements))
+            .as("%s with %s", sql, Arrays.toString(elements))
+            .isEqualTo(withArray(theirs, sql, type, elements));
+      }
+      Object[] longest = IntStream.range(0, 65_535).boxed().toArray();
+      assertThat(withArray(ours, "SELECT count(*) FROM listed WHERE k = ANY(?)", "int4", longest))
+          .containsExactly("400");
+      Sql.assertFails(
+          "54000",
+          "elements",
+          () -> withArray(ours, "SELECT 1 = ANY(?)", "int4", new Object[65_536]));
+      Object[] two = {1, 2};
+      assertThat(withArray(ours, "EXPLAIN DELETE FROM listed WHERE k = ANY(?)", "int4", two))
+          .singleElement()
+          .asString()
+          .contains("Key Lookup");
+      assertThat(withArray(ours, "DELETE FROM listed WHERE k = ANY(?) RETURNING k", "int4", two))
+          .containsExactlyInAnyOrder("1", "2");
+      Sql.assertFails(
+          "0A000", "array", () -> withArray(ours, "SELECT k FROM listed WHERE k = ?", "int4", two));
+    }
+  }
+
+  @Test
+  void aKeyOfLocalTimeIsBoundedByAnInstantWhereTheClocksChange() throws Exception {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
+        Connection theirs = postgres.connect()) {
+      String near =
+          "timestamp '2026-03-07' + g % 2 * interval '238 days' + g / 2 * interval '20 minutes'";
+      for (Connection connection : List.of(ours, theirs)) {
+        Sql.execute(
+            connection,
+            "SET TimeZone = 'America/New_York'",
+            "CREATE TABLE times (k int PRIMARY KEY, at timestamp, day date)",
+            "CREATE INDEX ON times (at)",
+            "CREATE INDEX ON times (day DESC)",
+            "INSERT INTO times SELECT g, %1$s, %1$s FROM generate_series(0, 399) g"
+                .formatted(near));
+      }
+
+      // PostgreSQL's own index scan misses a row beside the hour that is skipped.
+      Sql.execute(theirs, "SET enable_indexscan = off", "SET enable_bitmapscan = off");
+      for (String column : List.of("at", "day")) {
+        assertThat(Sql.query(ours, "EXPLAIN SELECT * FROM times WHERE " + column + " > now()"))
+            .singleElement()
+            .asString()
+            .contains("Range Scan");
+        for (String day : List.of("2026-03-08", "2026-11-01")) {
+          for (int hour = 3; hour < 10; hour++) {
+            for (String comparison : List.of("<", "<=", "=", ">=", ">")) {
+              String sql =
+                  "SELECT k FROM times WHERE %s %s timestamptz '%s %d:00+00' ORDER BY k"
+                      .formatted(column, comparison, day, hour);
+              assertThat(Sql.query(ours, sql)).as(sql).isEqualTo(Sql.query(theirs, sql));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static List<String> withArray(
+      Connection connection, String sql, String type, Object @Nullable [] elements)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setArray(
+          1, elements == null ? null : connection.createArrayOf(type, inOwnClass(type, elements)));
+      return Sql.rows(statement.executeQuery());
+    }
+  }
+
+  /** The driver picks an array's format by its Java class. */
+  private static Object[] inOwnClass(String type, Object[] elements) {
+    Stream<String> texts = Arrays.stream(elements).map(element -> Objects.toString(element, null));
+    return type.equals("int4")
+        ? texts.map(text -> text == null ? null : Integer.valueOf(text)).toArray(Integer[]::new)
+        : type.equals("text") ? texts.toArray(String[]::new) : elements;
   }
 
   private static String transcript(URI database, String script) throws Exception {

@@ -1,0 +1,66 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.model.type.Type;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The type in which a client sends a parameter: one value of it, or an array. */
+record ParameterType(Type element, boolean array) {
+  private static final int UNKNOWN_OID = 705;
+
+  /** Returns null if the client leaves the type to be inferred. */
+  static @Nullable ParameterType ofOid(int oid) {
+    if (oid == 0 || oid == UNKNOWN_OID) {
+      return null;
+    }
+    return Type.ofOid(oid)
+        .map(type -> new ParameterType(type, false))
+        .or(() ->
+            Stream.of(Type.Kind.values())
+                .filter(kind -> arrayOid(kind) == oid)
+                .findFirst()
+                .map(kind -> new ParameterType(Type.of(kind), true)))
+        .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
+  }
+
+  int oid() {
+    return array ? arrayOid(element.kind()) : element.oid();
+  }
+
+  /** Refuses a declared type that the statement cannot use. Text may be cast to an array. */
+  void requireUsableAs(ParameterType used) {
+    if (array && !used.array) {
+      throw Slots.misplacedArray();
+    }
+    if (used.array && !array && !element.isText()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+    }
+  }
+
+  private static int arrayOid(Type.Kind kind) {
+    return switch (kind) {
+      case BOOLEAN -> 1000;
+      case BYTEA -> 1001;
+      case SMALLINT -> 1005;
+      case INTEGER -> 1007;
+      case TEXT, UNKNOWN -> 1009;
+      case CHAR -> 1014;
+      case VARCHAR -> 1015;
+      case BIGINT -> 1016;
+      case REAL -> 1021;
+      case DOUBLE -> 1022;
+      case TIMESTAMP -> 1115;
+      case DATE -> 1182;
+      case TIMESTAMPTZ -> 1185;
+      case INTERVAL -> 1187;
+      case NUMERIC -> 1231;
+      case UUID -> 2951;
+      case JSONB -> 3807;
+    };
+  }
+}

@@ -1,0 +1,51 @@
+package io.anabranch.sql.bind;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the text of an array of one dimension, such as {@code {1,"a b",NULL}}. */
+public final class ArrayLiterals {
+  private static final Pattern ELEMENT =
+      Pattern.compile(
+          "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<bare>[^\",{}\\\\]++))(?<end>,|\\z)",
+          Pattern.DOTALL);
+
+  private ArrayLiterals() {}
+
+  public static List<@Nullable String> elements(String literal, int most) {
+    String text = literal.strip();
+    if (!text.startsWith("{") || !text.endsWith("}")) {
+      throw malformed();
+    }
+    String inside = text.substring(1, text.length() - 1).strip();
+    if (inside.startsWith("{")) {
+      throw SqlException.unsupported("an array of several dimensions");
+    }
+    List<@Nullable String> elements = new ArrayList<>();
+    Matcher element = ELEMENT.matcher(inside);
+    for (boolean more = !inside.isEmpty(); more; more = element.group("end").equals(",")) {
+      if (!element.find()) {
+        throw malformed();
+      }
+      if (elements.size() >= most) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "an array has more than " + most + " elements");
+      }
+      String bare = element.group("bare");
+      elements.add(
+          bare == null
+              ? element.group("quoted").replaceAll("(?s)\\\\(.)", "$1")
+              : bare.strip().equalsIgnoreCase("null") ? null : bare.strip());
+    }
+    return elements;
+  }
+
+  private static SqlException malformed() {
+    return new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal");
+  }
+}
