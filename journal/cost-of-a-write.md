@@ -8,10 +8,10 @@ of its own in the shard.
 
 It was not met where we measured it. With one shard of three replicas on a 32-core virtual machine,
 and `pgbench -M prepared -c 8 -R 750` updating single rows, the leader's process took 53%, 55% and 72%
-of a core in three runs. In the middle run that was 24% in the network threads, 22% in the shard's
+of a core in three runs. In the median run that was 24% in the network threads, 22% in the shard's
 loop and 10% in the log's disk thread.
 
-We expected the statement's own work to dominate. In a flight recording, finding, locking and
+The statement's own work is a small part. In a flight recording, finding, locking and
 changing the row was 21 of 338 samples. Under `perf`, on a busy machine, half of all samples were in
 the kernel, most of those in switching tasks: a write wakes a thread about eight times. What is left
 to gain is in fewer hand-offs between the network, the loop and the disk thread.
