@@ -14,6 +14,11 @@ import java.util.function.Consumer;
 public final class Scenarios {
   private static final Aim SEED_COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
   private static final Aim DISARMING = new Aim("switch.disarming", Side.PRODUCTION, Course.DIRECT);
+
+  /** Steps just after which something must be on disk, or must be safe to lose. */
+  private static final String DURABLE_STEPS =
+      "seed.(copied|staged|adopted)|store.(imported|sweep)|build.(range-done|ingested|verified)|switch.(ready|armed|decided|swapped)|commit.(prepared|decided)|cut.marked";
+
   private final List<Scenario> all = new ArrayList<>();
 
   private Scenarios() {
@@ -105,6 +110,13 @@ public final class Scenarios {
   private void addDiskFaults() {
     onEach(Role.withDisks(), "power loss on", (_, machine) -> losePower(List.of(machine)));
     add("power loss on everything", stage -> losePower(stage.strike(stage.cluster().all())));
+    for (Aim aim : Aim.all()) {
+      if (aim.point().matches(DURABLE_STEPS)) {
+        add(
+            "power loss on everything at " + aim,
+            stage -> stage.aim(aim, _ -> losePower(stage.strike(stage.cluster().all()))));
+      }
+    }
     onEach(
         Role.withDisks(),
         "empty disk on",
