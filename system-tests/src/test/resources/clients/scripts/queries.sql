@@ -51,3 +51,5 @@ ALTER TABLE noticed ADD IF NOT EXISTS k int, DROP IF EXISTS absent;
 INSERT INTO noticed VALUES (1), (2), (3);
 SELECT k FROM noticed WHERE k = ANY('{1, 3, NULL}') AND k <> ALL(ARRAY[2, 3]) AND k = ANY('{1}'::bigint[]);
 SELECT pg_size_pretty(n) FROM (VALUES (10239::bigint), (10240), (-10752), (10485247), (10485248), (9223372036854775807)) sizes (n);
+SELECT 1 = ANY('{1,2}'), 3 <> ALL(ARRAY[1, NULL]), 2 > ANY('{}'::int[]);
+SELECT 1 FROM pg_class WHERE relname = ANY('{"a" b}');

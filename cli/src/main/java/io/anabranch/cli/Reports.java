@@ -76,7 +76,7 @@ final class Reports {
     }
     return method
         + Words.count(result.differenceCount())
-        + " rows differ.\n"
+        + (result.differenceCount() == 1 ? " row differs.\n" : " rows differ.\n")
         + TextTable.of(
             "TABLE,SHARD,KEY,ROW IS",
             result.differences(),
@@ -118,7 +118,7 @@ final class Reports {
                     merge.state() == MergeStatus.State.MERGED
                         ? "done"
                         : Words.name(merge.state())));
-    if (merge.rowsTotal() > 0) {
+    if (merge.rowsCopied() > 0) {
       text.append(
           " Rows copied: %s of %s."
               .formatted(Words.count(merge.rowsCopied()), Words.count(merge.rowsTotal())));
@@ -140,9 +140,9 @@ final class Reports {
     String next =
         switch (merge.state()) {
           case REQUESTED -> "approve";
-          case APPROVED, BLOCKED -> "apply";
+          case APPROVED -> "apply";
           case READY -> merge.settled() ? "swap" : "";
-          case QUEUED, BUILDING, VERIFYING, SWAPPING, MERGED, CANCELLED, REFUSED -> "";
+          case QUEUED, BUILDING, VERIFYING, BLOCKED, SWAPPING, MERGED, CANCELLED, REFUSED -> "";
         };
     return text + (next.isEmpty() ? "" : "\nNext: anabranch merge " + next + " " + merge.branch());
   }

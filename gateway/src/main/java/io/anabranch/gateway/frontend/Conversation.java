@@ -16,6 +16,7 @@ import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.type.Type;
 import io.anabranch.net.CallException;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.sql.parse.Parser;
@@ -339,6 +340,17 @@ final class Conversation implements AutoCloseable {
   private void report(Throwable failure) {
     SqlException error =
         switch (failure) {
+          case SqlException missing
+              when missing.state() == SqlState.UNDEFINED_TABLE
+                  && !session.databaseId().equals(DatabaseId.PRODUCTION)
+                  && missing.getMessage().startsWith("relation ") ->
+              new SqlException(
+                  missing.state(),
+                  missing.getMessage(),
+                  null,
+                  "If production gained it after this branch was made, run `anabranch branch rebase "
+                      + session.databaseName()
+                      + "`.");
           case SqlException known -> session.cancellation().explain(known);
           case LocatedException located -> located.error();
           case RejectedRowException rejected -> rejected.error();

@@ -23,6 +23,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,19 @@ public final class SystemFunctions {
 
   /** The number of pg_class itself, which clients name when they look for comments. */
   private static final long PG_CLASS_OID = 1259;
+
+  /** Functions that PostgreSQL has, for which "does not exist" would suggest a typing mistake. */
+  private static final Pattern UNSUPPORTED =
+      Pattern.compile(
+          String.join(
+              "|",
+              "pg_.*_size",
+              "has_.*_privilege",
+              "nextval|currval|lastval",
+              "(stddev|var|covar)_(pop|samp)|stddev|variance|corr|regr_.*|bit_(and|or|xor)",
+              "array_.*|string_to_array|cardinality",
+              "json_.*|jsonb_(object_)?agg|(row_)?to_json",
+              ".*to_ts(vector|query)|ts_.*"));
 
   static {
     defineSessionFunctions();
@@ -44,8 +58,7 @@ public final class SystemFunctions {
   private SystemFunctions() {}
 
   public static Optional<SystemFunction> find(String name) {
-    if (!FUNCTIONS.containsKey(name)
-        && name.matches("pg_.*_size|has_.*_privilege|nextval|currval|lastval")) {
+    if (!FUNCTIONS.containsKey(name) && UNSUPPORTED.matcher(name).matches()) {
       throw SqlException.unsupported("function " + name);
     }
     return Optional.ofNullable(FUNCTIONS.get(name));

@@ -59,7 +59,9 @@ final class GatewayTerms {
       case Term.Subquery subquery -> subquery(subquery);
       case Term.Quantified quantified -> {
         Expr overParameter = names.planning.arrays.bind(quantified, binder);
-        yield overParameter != null || names.isOnShards() ? overParameter : quantified(quantified);
+        yield overParameter != null || names.isOnShards() || isWrittenOut(quantified.array())
+            ? overParameter
+            : quantified(quantified);
       }
       case Term.Form form when form.kind() == Term.Form.Kind.ARRAY -> array(form.operands());
       case Term.Subscript subscript ->
@@ -75,6 +77,13 @@ final class GatewayTerms {
               Type.INTEGER);
       default -> null;
     };
+  }
+
+  private static boolean isWrittenOut(Term array) {
+    return array instanceof Term.Cast cast
+        ? cast.type().array() && isWrittenOut(cast.operand())
+        : array instanceof Term.Text
+            || (array instanceof Term.Form form && form.kind() == Term.Form.Kind.ARRAY);
   }
 
   private @Nullable Expr call(Term.Call call) {

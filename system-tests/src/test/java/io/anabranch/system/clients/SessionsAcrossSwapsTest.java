@@ -59,6 +59,23 @@ class SessionsAcrossSwapsTest {
     }
   }
 
+  @Test
+  void anArrayParameterFollowsItsColumnToANewType() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE sought (k int PRIMARY KEY)",
+          "INSERT INTO sought VALUES (1), (2), (3)");
+      PreparedStatement select =
+          prepared(connection, "SELECT k FROM sought WHERE k = ANY(?) ORDER BY k");
+      select.setObject(1, new int[] {3, 1, 4});
+      assertThat(Sql.rows(select.executeQuery())).containsExactly("1", "3");
+      merge("wider", "ALTER TABLE sought ALTER k TYPE bigint");
+      Sql.execute(connection, "INSERT INTO sought VALUES (4)");
+      assertThat(Sql.rows(select.executeQuery())).containsExactly("1", "3", "4");
+    }
+  }
+
   /** In each case the gateway's cached schema would give an answer without asking any shard. */
   @Test
   void theFirstStatementAfterAMergeSeesTheNewSchema() throws Exception {
