@@ -30,7 +30,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
         HttpApi.start(
             catalog::answer,
             node.config().listenAddress(node.config().clientPort()),
-            node.clientTls()), new MirrorMetrics(node, catalog.raft()));
+            node.clientTls()),
+        new MirrorMetrics(node, catalog.raft()));
   }
 
   @Override
@@ -41,7 +42,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
   @Override
   public void close() {
     metrics.close();
-api.close();
+    api.close();
     catalog.close();
   }
 

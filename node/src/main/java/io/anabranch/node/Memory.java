@@ -17,8 +17,8 @@ public final class Memory {
   public static List<String> javaOptions(NodeConfig node) {
     long heap = (node.memory().bytes() >> 20) * (node.role() == NodeRole.SHARD ? 45 : 70) / 100;
     // ZGC stalls a thread that allocates from a full heap, so it is told to leave room for a burst.
-long softHeap = heap * 7 / 10;
-var options =
+    long softHeap = heap * 7 / 10;
+    var options =
         new ArrayList<>(
             List.of(
                 "-Xmx" + heap + "m",
@@ -32,7 +32,10 @@ var options =
     options.addAll(
         node.role() == NodeRole.CATALOG
             ? List.of("-XX:+UseSerialGC", "-Xms32m", "-XX:TieredStopAtLevel=1")
-            : List.of("-XX:+UseZGC", "-Xms" + Math.min(softHeap, 128) + "m", "-XX:SoftMaxHeapSize=" + softHeap + "m"));
+            : List.of(
+                "-XX:+UseZGC",
+                "-Xms" + Math.min(softHeap, 128) + "m",
+                "-XX:SoftMaxHeapSize=" + softHeap + "m"));
     return options;
   }
 }

@@ -77,8 +77,13 @@ record ShardService(List<ShardServer> servers, Storage storage, Scheduler schedu
   }
 
   private static ShardRole role(NodeRuntime node, ShardHost host) {
-if (node.config().cluster() == Cluster.BRANCH) { return new BranchRole(host, node.transport(), node.topology()); }
-LogMetrics.start(host, node.cluster().logRetention());
-return new ProductionRole(host, node.transport(), new LogRetention(node.cluster().logRetention().bytes(), LONGEST_LOG_AGE));
+    if (node.config().cluster() == Cluster.BRANCH) {
+      return new BranchRole(host, node.transport(), node.topology());
+    }
+    LogMetrics.start(host, node.cluster().logRetention());
+    return new ProductionRole(
+        host,
+        node.transport(),
+        new LogRetention(node.cluster().logRetention().bytes(), LONGEST_LOG_AGE));
   }
 }
