@@ -66,10 +66,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
         plan(result.change(), null, result.notices());
       } else {
         Branch.Definition now = term.state().branch(database).definition();
-        plan(
-            result.change(),
-            new SwitchPlan.Anchor(now.baseVersion(), now.edits().then(result.change())),
-            result.notices());
+        SchemaChange edits = now.edits().then(result.change());
+        refuseNewCounters(edits);
+        plan(result.change(), new SwitchPlan.Anchor(now.baseVersion(), edits), result.notices());
       }
     });
   }
@@ -133,6 +132,23 @@ final class SchemaDriver implements SwitchDriver.Owner {
       return ddl;
     }
     throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a schema change may hold only DDL");
+  }
+
+  /** A branch computes each row from production's alone, so it cannot number them. */
+  private static void refuseNewCounters(SchemaChange edits) {
+    for (TableChange table : edits.tables()) {
+      if (table instanceof TableChange.Altered altered
+          && altered.after().columns().stream()
+              .anyMatch(column ->
+                  column.identity() != null
+                      && altered.before().findColumn(column.id()).isEmpty())) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "adding a serial or identity column to a table of production is not supported on a branch",
+            null,
+            "While the table is empty, add it on production directly.");
+      }
+    }
   }
 
   private void requireEmptyTables(SchemaChange change) {

@@ -42,8 +42,9 @@ final class ColumnEdits {
     if (!isFree(definition.name(), add.ifNotExists())) {
       return false;
     }
-    if (definition.identity() != null && table.origin != null) {
-      throw SqlException.unsupported("adding a serial or identity column to an existing table");
+    // Nothing numbers the rows that exist, so any of them breaks the new column's NOT NULL.
+    if (definition.identity() != null && add.using() != null) {
+      throw SqlException.unsupported("USING on a serial or identity column");
     }
     declare(definition);
     define(definition, add.using());

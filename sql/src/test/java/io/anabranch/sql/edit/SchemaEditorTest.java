@@ -49,7 +49,7 @@ class SchemaEditorTest {
           ALTER TABLE t DROP k | dropping the shard key
           ALTER TABLE t ALTER k TYPE smallint | shard key's type
           ALTER TABLE t ALTER k TYPE bigint USING k + 1 | shard key's type
-          ALTER TABLE t ADD s serial | serial
+          ALTER TABLE t ADD s serial USING k | serial
           ALTER TABLE t ADD CHECK (random() < 2) | chance
           """)
   void refusesByName(String sql, String construct) {

@@ -76,6 +76,26 @@ class SessionsAcrossSwapsTest {
     }
   }
 
+  @Test
+  void aSerialColumnIsAddedOnlyWhereNoRowNeedsANumber() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE vacant (k int PRIMARY KEY)");
+    cluster.ok("branch", "create", "numbered");
+    Sql.assertFails(
+        "0A000", "serial", () -> cluster.execute("numbered", "ALTER TABLE vacant ADD s serial"));
+    cluster.execute(
+        "numbered", "CREATE TABLE fresh (k int PRIMARY KEY)", "ALTER TABLE fresh ADD s serial");
+    cluster.execute(PRODUCTION, "ALTER TABLE vacant ADD s serial", "INSERT INTO vacant VALUES (7)");
+    Sql.assertFails(
+        "0A000",
+        "holds rows",
+        () -> cluster.execute(PRODUCTION, "ALTER TABLE vacant ADD t serial"));
+    cluster.merge("numbered");
+    cluster.ok("branch", "wait", "numbered");
+    assertThat(cluster.query("numbered", "SELECT s FROM vacant")).containsExactly("1");
+    assertThat(cluster.query(PRODUCTION, "INSERT INTO fresh VALUES (7) RETURNING s"))
+        .containsExactly("1");
+  }
+
   /** In each case the gateway's cached schema would give an answer without asking any shard. */
   @Test
   void theFirstStatementAfterAMergeSeesTheNewSchema() throws Exception {
