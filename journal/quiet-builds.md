@@ -51,7 +51,7 @@ processor at a point where the JVM need not wait for it.
   showed it taking most of a core through the whole copy. Short builds no longer flush, and compactions are now limited to
   40 times the write rate.
 - Deleting the old table in steps of 64 MB at 256 MB/s, on a disk mounted with `discard`, coincided with a p99 of 3.5 ms
-  where it was otherwise 0.7. It now goes in steps of 2 MB at 48 MB/s.
+  where it was otherwise 0.7. It now goes in steps of 2 MB at 48 MB/s, and that p99 is 1.0-1.2 ms.
 
 ## The controller was biased
 
@@ -62,5 +62,15 @@ ratio, so that good and bad reports cancel, and its floor is 35%.
 
 ## What is left
 
-RocksDB stops all writes while it opens ingested files, about 0.7 ms for each, so a build still holds a handful of writes for
-6 to 15 ms. And in a process's first build the JIT compiler takes up to two cores for two seconds, at normal priority.
+The goal of 1.25 times the idle p99 is not met where replicas share a disk. One store now shows 5.0-5.6 ms during a build,
+against 1.0-1.2 idle. That is worse than the 2.2 ms of twelve threads above, which was measured on another machine
+and before the move to 128 KB; the two were not compared side by side. With `anabranch bench --shards 4` on one machine of 32 cores (12 replicas building on one disk, one run
+each), the idle p99 was 3.0-4.5 ms and the merge's 24-66 ms.
+
+Most of that is one spike in the merge's first second; after it the slowest write of a tenth of a second is about 8 ms. Its
+cause is not known. It stayed with 4 builder threads a node, without the builder's syncs, with two compiler threads and with
+C1 alone, and the logs show no long safepoint and no allocation stall. The same build on the branch cluster, on the same disk,
+does not cause it.
+
+RocksDB also stops all writes while it opens ingested files, about 0.7 ms for each, which holds a handful of writes for 6 to
+30 ms in every build.

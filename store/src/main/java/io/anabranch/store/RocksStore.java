@@ -58,7 +58,8 @@ final class RocksStore implements Store, Ledger.Listener {
     builder =
         new Builder(
             rocks, ledger, loop, storage.workers(), storage.tuning(), builds, this::requestSweep);
-    sweeper = new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flush);
+    sweeper =
+        new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -122,6 +123,11 @@ final class RocksStore implements Store, Ledger.Listener {
     rocks.families().flush();
     // Only now can no restart come back to a log that holds them.
     rocks.deleteFiles(Space.LOG, log.trimmed());
+  }
+
+  private void flushGently() {
+    paceCompaction();
+    rocks.families().flushGently();
   }
 
   private void paceCompaction() {

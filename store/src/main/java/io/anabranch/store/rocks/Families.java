@@ -124,15 +124,22 @@ public final class Families {
   }
 
   /**
-   * Makes all writes durable. A flush is atomic only over the families it names, so none may be
-   * added meanwhile.
+   * Makes all writes durable, at full speed. It also hurries a gentle flush that is ahead of it.
    */
   public void flush() {
+    rocks.run(_ -> rocks.throttle().lifted(this::flushGently));
+  }
+
+  /**
+   * Flushes at the pace of compactions. A flush is atomic only over the families it names, so none
+   * may be added meanwhile.
+   */
+  public void flushGently() {
     rocks.run(db -> {
       try (FlushOptions options =
           new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
         synchronized (this) {
-          rocks.throttle().lifted(() -> db.flush(options, List.copyOf(handles.values())));
+          db.flush(options, List.copyOf(handles.values()));
         }
       }
     });
