@@ -62,7 +62,7 @@ ratio, so that good and bad reports cancel, and its floor is 35%.
 
 ## What is left
 
-The goal of 1.25 times the idle p99 is not met where replicas share a disk. One store now shows 5.0-5.6 ms during a build,
+The goal of 1.25 times the idle p99 is not met on one machine, even by a single store. It now shows 5.0-5.6 ms during a build,
 against 1.0-1.2 idle. That is worse than the 2.2 ms of twelve threads above, which was measured on another machine
 and before the move to 128 KB; the two were not compared side by side. With `anabranch bench --shards 4` on one machine of 32 cores (12 replicas building on one disk, one run
 each), the idle p99 was 3.0-4.5 ms and the merge's 24-66 ms.
