@@ -49,5 +49,8 @@ These came from trying to write down why it is safe.
   on its way to the state machine, was wrong, though that race was real and is closed too.
 - **A gap that passed for trimming**, in 1 of 30,000. With the oldest segment's header damaged, recovery kept the later
   segments, took their base as committed, and won an election with a log that it could neither apply nor pass on.
+- **A dropped suffix that came back**, at seed 9992. A suffix was dropped only by starting a new segment. When that segment's
+  header was damaged, recovery found the old entries again, and they contradicted the state. No write was lost, but the replica
+  threw its state away. The suffix is now erased first.
 - Two failures were the test's own. It let two replicas discard their state 21 ms apart and then wiped the third. And it expected
   a replica that came back by stop token to know of terms in which it had taken no part.

@@ -126,6 +126,15 @@ final class Segment {
     entries.forEach(this::track);
   }
 
+  /** Overwrites the records that follow an index, and syncs. */
+  void eraseAfter(long index) throws IOException {
+    int from = offsets[slot(index + 1)];
+    if (from < usedBytes()) {
+      file.write(from, ByteBuffer.allocate(usedBytes() - from));
+      file.sync();
+    }
+  }
+
   /** Reads entries from an index on. Returns none if the first is damaged. */
   List<Entry> read(long from, int maxBytes) throws IOException {
     int start = offsets[slot(from)];

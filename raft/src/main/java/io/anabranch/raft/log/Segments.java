@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of a log, for the disk's loop. No record is ever overwritten: to drop a suffix, a new
+ * The files of a log, for the disk's loop. To drop a suffix, its records are erased and a new
  * segment names an earlier entry as its predecessor, which supersedes whatever followed that entry.
  */
 final class Segments implements java.io.Closeable {
@@ -110,6 +110,12 @@ final class Segments implements java.io.Closeable {
 
   /** Makes the position the last entry. If the log does not hold it, the log starts over there. */
   void startAfter(Position previous) throws IOException {
+    for (Segment segment : chain) {
+      if (segment.terms().contains(previous)) {
+        // Damage to the fresh segment must not bring back the entries that it superseded.
+        segment.eraseAfter(previous.index());
+      }
+    }
     Segment fresh = create(previous);
     while (!chain.isEmpty()
         && (chain.getLast().previous().index() >= previous.index()
