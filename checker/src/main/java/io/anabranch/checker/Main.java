@@ -1,5 +1,6 @@
 package io.anabranch.checker;
 
+import com.google.common.base.Preconditions;
 import io.anabranch.checker.check.Verdict;
 import io.anabranch.checker.faults.FaultRun;
 import io.anabranch.checker.faults.Scenario;
@@ -21,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -122,8 +124,7 @@ public final class Main {
       @Option(names = "--ignore-stalls", description = "For a busy machine.") boolean ignoreStalls)
       throws IOException, SQLException {
     var deck = new ArrayList<>(Scenarios.matching(only));
-    com.google.common.base.Preconditions.checkArgument(
-        !deck.isEmpty(), "no fault matches %s", only);
+    Preconditions.checkArgument(!deck.isEmpty(), "no fault matches %s", only);
     var random = new SplittableRandom(seed);
     var drawn = new ArrayList<Scenario>();
     while (drawn.size() < count * lanes) {
@@ -131,9 +132,7 @@ public final class Main {
       drawn.addAll(deck);
     }
     List<Scenario> share =
-        java.util.stream.IntStream.range(0, count)
-            .mapToObj(i -> drawn.get(i * lanes + lane))
-            .toList();
+        IntStream.range(0, count).mapToObj(i -> drawn.get(i * lanes + lane)).toList();
     var run = new FaultRun(LAUNCHER, folder, 2 + lane % 3, seed * 1000 + lane, true);
     return report(
         Verdict.of(run.play(share, Instant.now().plusSeconds(60L * minutes)), !ignoreStalls));
@@ -146,8 +145,7 @@ public final class Main {
 
   private static Event.Fault fault(String line) {
     String[] words = line.strip().split("\\s+", 3);
-    com.google.common.base.Preconditions.checkArgument(
-        words.length == 3, "expected START END NAME: %s", line);
+    Preconditions.checkArgument(words.length == 3, "expected START END NAME: %s", line);
     return new Event.Fault(words[2], "", new Span(micros(words[0]), micros(words[1])), true);
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.checker.check;
 
+import com.google.common.base.Preconditions;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Event.Outcome;
 import io.anabranch.checker.history.Event.Write;
@@ -23,7 +24,7 @@ final class Model {
   Model(Events events, Findings findings) {
     this.findings = findings;
     Event.Setup setup = events.all(Event.Setup.class).getFirst();
-    com.google.common.base.Preconditions.checkArgument(
+    Preconditions.checkArgument(
         setup.format() == Event.Setup.FORMAT, "unknown history format %s", setup.format());
     idle = setup.idleAccounts();
     setup.shards().forEach(shard -> timelines.add(new Timeline(timelines.size(), shard)));

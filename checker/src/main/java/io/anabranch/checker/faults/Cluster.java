@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.workload.Patience;
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -220,7 +221,7 @@ final class Cluster implements AutoCloseable {
     while (true) {
       try (var probe = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
         return probe.getLocalPort();
-      } catch (java.net.BindException taken) {
+      } catch (BindException taken) {
         // Try the next.
       }
     }

@@ -1,8 +1,10 @@
 package io.anabranch.checker.faults;
 
+import com.google.common.base.Preconditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -53,13 +55,12 @@ final class Disk {
 
   /** Takes all the free room of a formatted disk, while the node runs. */
   void fill() throws IOException {
-    com.google.common.base.Preconditions.checkState(
-        Files.exists(image), "only a disk of its own may be filled");
+    Preconditions.checkState(Files.exists(image), "only a disk of its own may be filled");
     // Asking for the whole disk fails, and keeps what it got.
     Programs.start(new ProcessBuilder("fallocate", "-l", "2G", root.resolve("ballast").toString()))
         .onExit()
         .join();
-    com.google.common.base.Preconditions.checkState(
+    Preconditions.checkState(
         Files.getFileStore(root).getUsableSpace() < 1 << 20, "the disk did not fill");
   }
 
@@ -99,10 +100,7 @@ final class Disk {
         bytes[random.nextInt(written / 2 + 1)] ^= 1;
       }
       // A new file, since a snapshot's files are hard links to the store's.
-      Files.move(
-          Files.write(root.resolve("damaged"), bytes),
-          file,
-          java.nio.file.StandardCopyOption.ATOMIC_MOVE);
+      Files.move(Files.write(root.resolve("damaged"), bytes), file, StandardCopyOption.ATOMIC_MOVE);
     }
     return files.size();
   }

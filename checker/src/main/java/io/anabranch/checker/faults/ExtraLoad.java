@@ -5,6 +5,7 @@ import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 
 /** Wide writes to a table of their own, which no check reads. */
@@ -26,7 +27,7 @@ record ExtraLoad(URI url) {
   /** Writes from many connections at once, as fast as they are let. */
   void overload(Duration length) {
     long end = System.nanoTime() + length.toNanos();
-    try (var threads = java.util.concurrent.Executors.newVirtualThreadPerTaskExecutor()) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       IntStream.range(0, CONNECTIONS)
           .forEach(first -> threads.execute(() -> write(first, 1, Long.MAX_VALUE, end)));
     }

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /** The record of a run: a file with one event a line, in JSON. Any thread may add to it. */
@@ -20,7 +21,7 @@ public final class History implements AutoCloseable {
   private final Writer file;
 
   public History(Path path) throws IOException {
-    file = Files.newBufferedWriter(path, java.nio.file.StandardOpenOption.CREATE_NEW);
+    file = Files.newBufferedWriter(path, StandardOpenOption.CREATE_NEW);
   }
 
   public void add(Event event) {

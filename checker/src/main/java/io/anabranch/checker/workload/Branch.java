@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
+import java.net.URI;
 import java.util.List;
 
 /** A branch that the workload created, driven by the command line and read by SQL. */
@@ -13,7 +14,7 @@ final class Branch {
   private final Commands commands;
   private final Tables tables;
   private final History history;
-  private final java.net.URI url;
+  private final URI url;
   private final Client client;
 
   Branch(

@@ -5,6 +5,8 @@ import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -54,7 +56,6 @@ public final class Commands {
         url
             + (url.contains("?") ? "&" : "?")
             + "sslrootcert="
-            + java.net.URLEncoder.encode(
-                tool.authority().toString(), java.nio.charset.StandardCharsets.UTF_8));
+            + URLEncoder.encode(tool.authority().toString(), StandardCharsets.UTF_8));
   }
 }

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +159,7 @@ public final class Session implements AutoCloseable {
   private Connection connection() throws SQLException {
     if (connection == null) {
       String[] user = url.getUserInfo().split(":", 2);
-      var properties = new java.util.Properties();
+      var properties = new Properties();
       properties.putAll(Map.of("user", user[0], "password", user[1], "socketTimeout", "60"));
       String options = url.getRawQuery() == null ? "" : "?" + url.getRawQuery();
       number = NUMBERS.incrementAndGet();

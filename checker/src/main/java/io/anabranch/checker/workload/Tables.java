@@ -1,5 +1,6 @@
 package io.anabranch.checker.workload;
 
+import com.google.common.base.Strings;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Row;
 import java.sql.ResultSet;
@@ -89,8 +90,7 @@ record Tables(String prefix, int accounts) {
 
   /** Runs one leg of a write, adding what each statement returns as soon as it does. */
   void apply(Session session, long write, Event.Leg leg, List<Row> returned) throws SQLException {
-    String id =
-        com.google.common.base.Strings.padStart(Long.toString(write), Row.Account.ID_DIGITS, '0');
+    String id = Strings.padStart(Long.toString(write), Row.Account.ID_DIGITS, '0');
     returned.addAll(
         session.query(
             Tables::account,

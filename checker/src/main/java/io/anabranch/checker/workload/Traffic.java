@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One production client's mix of single-row writes, transfers and reads. */
@@ -49,7 +50,7 @@ final class Traffic {
             ? entries.removeFirst()
             : new EntryKey(accounts.getAsLong(), 0);
     long payee =
-        java.util.stream.LongStream.generate(accounts)
+        LongStream.generate(accounts)
             .filter(account -> account != old.account())
             .findFirst()
             .orElseThrow();
