@@ -43,8 +43,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Each test class runs clusters of its own, which keep about six cores busy. -->
-          <forkCount>0.17C</forkCount>
+          <!-- Each test class runs clusters of its own, which keep about two cores busy. -->
+          <forkCount>0.38C</forkCount>
         </configuration>
       </plugin>
     </plugins>

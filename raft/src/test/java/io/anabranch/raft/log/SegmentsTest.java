@@ -3,6 +3,7 @@ package io.anabranch.raft.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
@@ -12,11 +13,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentsTest {
-  private final Scheduler scheduler = new SystemScheduler();
+  private final Scheduler system = new SystemScheduler();
+
+  /** Does background work at once, so that no deletion is still under way when files are read. */
+  private final Scheduler scheduler =
+      Reflection.newProxy(
+          Scheduler.class,
+          (_, method, arguments) ->
+              method.getName().equals("offload")
+                  ? CompletableFuture.completedFuture(((Supplier<?>) arguments[0]).get())
+                  : method.invoke(system, arguments));
+
   @TempDir Path folder;
 
   private Segments open(long applied, boolean hasPeers) throws IOException {
@@ -76,6 +89,21 @@ class SegmentsTest {
     write(List.of(List.of("first"), List.of("second"), List.of("third")));
     spoil("second");
     assertThatThrownBy(() -> open(0, false)).hasMessageContaining("damaged");
+    assertThat(recover(0, true).lastIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void droppedSuffixStaysGoneWhenItsSuccessorIsDamaged() throws IOException {
+    write(List.of(List.of("kept"), List.of("dropped")));
+    List<String> older = new FolderDisk(folder).list();
+    Segments segments = open(0, true);
+    segments.startAfter(segments.terms().at(1));
+    close(segments);
+    String newest =
+        new FolderDisk(folder)
+            .list().stream().filter(name -> name.endsWith(".segment")).toList().getLast();
+    assertThat(older).doesNotContain(newest);
+    Files.write(folder.resolve(newest), new byte[64]);
     assertThat(recover(0, true).lastIndex()).isEqualTo(1);
   }
 

@@ -135,6 +135,7 @@ final class Member {
     whileDown =
         () -> {
           loss.run();
+          stoppedCleanly = false;
           markLoss();
         };
     if (world.chance(0.3)) {
