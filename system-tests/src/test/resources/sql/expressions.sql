@@ -43,7 +43,7 @@ SELECT 0.1::float8 + 0.2, 1e15::float8, 1e14::float8, 0.0001::float8, 0.00001::r
 -- Dates and times.
 SELECT date '2024-01-31' + 1, date '2024-03-01' - date '2024-02-01', date '2024-01-31' + interval '1 month', timestamp '2024-01-01' - '2023-01-01 12:00'
 SELECT extract(year FROM date '2024-05-06'), extract(epoch FROM interval '1 day 1 second'), extract('dow' FROM timestamp '2024-05-06'), date_trunc('week', timestamp '2024-05-08 10:00')
-SELECT interval '1 day', interval '90 minutes' * 2, -interval '1 day', age(timestamp '2024-03-01', timestamp '2023-01-31')
+SELECT interval '1' day, interval '1 day', interval '90 minutes' * 2, -interval '1 day', age(timestamp '2024-03-01', timestamp '2023-01-31')
 SELECT timestamp '2024-07-01 12:00' AT TIME ZONE 'Europe/Paris', timestamptz '2024-07-01 12:00+00' AT TIME ZONE 'Asia/Tokyo'
 SELECT to_char(timestamp '2024-05-06 07:08:09', 'YYYY/MM/DD HH24:MI'), to_date('06.05.2024', 'DD.MM.YYYY'), to_timestamp('20240506 0708', 'YYYYMMDD HH24MI'), make_timestamp(2024, 1, 2, 3, 4, 5.5)
 SELECT date_bin('15 minutes', timestamp '2024-05-06 07:08:09', timestamp '2001-01-01')

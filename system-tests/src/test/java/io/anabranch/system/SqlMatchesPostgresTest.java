@@ -61,7 +61,6 @@ class SqlMatchesPostgresTest {
       strings = {
         "2 BETWEEN SYMMETRIC 3 AND 1",
         "overlay('hello' PLACING 'XY' FROM 2)",
-        "interval '1' day",
         "'NaN'::numeric",
         "'now'::timestamp",
         "'aa' ~ '(a)\\1'",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -186,9 +187,17 @@ class TcpTransportTest {
       scheduler.await(frozen);
       var flood =
           IntStream.range(0, 20).mapToObj(_ -> client.call(SERVER, 0, large, PATIENCE)).toList();
-      assertThatThrownBy(() -> scheduler.await(flood.getLast()))
-          .isInstanceOf(CallException.NotDelivered.class)
-          .hasMessageContaining("too much is queued");
+      // Which calls get in depends on when the socket takes one, but the queue holds only 64 MB.
+      assertThat(
+              flood.stream()
+                  .filter(CompletableFuture::isCompletedExceptionally)
+                  .map(CompletableFuture::exceptionNow)
+                  .map(Futures::cause))
+          .hasSizeGreaterThanOrEqualTo(8)
+          .allSatisfy(refusal ->
+              assertThat(refusal)
+                  .isInstanceOf(CallException.NotDelivered.class)
+                  .hasMessageContaining("too much is queued"));
       assertThat(call(client)).isEqualTo(SMALL.bytes());
       assertThatThrownBy(() -> scheduler.await(first))
           .isInstanceOf(CallException.OutcomeUnknown.class)
