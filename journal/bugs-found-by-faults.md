@@ -20,7 +20,7 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | A branch replica never caught up: "cannot apply the command after index 9 yet" | Empty disk, after the mirror had been seeded a second time | It replayed the start and the adoption of the first seed in one batch. The adoption was noted before the copy existed, so when no source held the files it waited instead of fetching a snapshot. | The copy sees that its adoption is due |
 | `branch verify` exited 1 with every node up | None at the time: a shard went back to its preferred leader, 10 s after a restart | The old leader dropped the view that was being compared | The shard is verified afresh |
 | A plain `SELECT` failed with `40001` | The same return, on a branch shard | Cursors belonged to the leader's term, though their snapshot outlived it | They belong to the replica, and finish there |
-| One full disk of three failed 132 writes in 5 s | Full disk on a production leader | The leader looked only at its own disk | It hands over to a replica with room |
+| One full disk of three failed 132 writes in 5 s | Full disk on a production leader | The leader looked only at its own disk | It hands over to a replica with room. A disk that fills at once still fails writes for a moment. |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches.
