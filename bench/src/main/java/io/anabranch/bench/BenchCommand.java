@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -123,8 +124,17 @@ public final class BenchCommand implements Callable<Integer> {
   @Command(
       name = "report",
       description = "Add up the results of the cycle and of every slice, gathered in one folder.")
-  int report() throws IOException {
-    return Run.report(settings).print(context.json());
+  int report(
+      @Option(
+              names = "--faults",
+              paramLabel = "FILE",
+              description =
+                  "Lines of START END NAME, in Unix seconds. Each gets a row in the report.")
+          Optional<Path> faults)
+      throws IOException {
+    Settings.require(faults.stream().allMatch(Files::isRegularFile), "--faults names no file");
+    String text = faults.isPresent() ? Files.readString(faults.get()) : "";
+    return Run.report(settings, FaultList.parse(text)).print(context.json());
   }
 
   @Command(

@@ -71,7 +71,7 @@ final class Run {
       System.err.print(load().text());
     }
     traffic(this::cycle);
-    return report(settings);
+    return report(settings, List.of());
   }
 
   void prepare() {
@@ -161,7 +161,7 @@ final class Run {
   /**
    * Adds up the files of the cycle and of every slice, and writes the latency series and its plot.
    */
-  static Report report(Settings settings) throws IOException {
+  static Report report(Settings settings, List<Timeline.Phase> faults) throws IOException {
     Cycle.Result cycle = read(Cycle.Result.class, settings.out.resolve(CYCLE + ".json"));
     List<Report.Slice> slices = new ArrayList<>();
     List<Path> logs = new ArrayList<>(List.of(settings.out.resolve(CYCLE + ".hlog")));
@@ -173,7 +173,7 @@ final class Run {
     LatencySeries series = LatencySeries.of("Anabranch", cycle.phases(), logs);
     Files.writeString(settings.out.resolve("latency.csv"), series.csv());
     Files.writeString(settings.out.resolve("latency.svg"), LatencyPlot.svg(List.of(series)));
-    Report report = Report.of(cycle, slices, logs);
+    Report report = Report.of(cycle, faults, slices, logs);
     Files.writeString(settings.out.resolve("report.json"), Json.write(report));
     return report;
   }

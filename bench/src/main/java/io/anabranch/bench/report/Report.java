@@ -44,7 +44,8 @@ public record Report(
     }
   }
 
-  public static Report of(Cycle.Result cycle, List<Slice> slices, List<Path> logs)
+  public static Report of(
+      Cycle.Result cycle, List<Timeline.Phase> faults, List<Slice> slices, List<Path> logs)
       throws IOException {
     long millis =
         cycle.phases().stream()
@@ -53,7 +54,7 @@ public record Report(
             .sum();
     return new Report(
         millis / 1e3,
-        PhaseReport.of(cycle.phases(), logs),
+        PhaseReport.of(Stream.concat(cycle.phases().stream(), faults.stream()).toList(), logs),
         cycle.swapAttempts(),
         cycle.longestBlockMs(),
         cycle.branches(),
