@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a branch holds as production, its own edits and other merges move under it. */
 final class BranchingTest {
@@ -149,6 +151,44 @@ final class BranchingTest {
     assertHolds(branch, "1,31,x", "2,20,b", "3,10,c", "4,5000000000,d");
     assertHolds(renamed, "1,31,x", "2,20,b", "3,10,c");
     assertThat(pair.misfits(renamed)).containsExactly("4 22003");
+  }
+
+  @Test
+  void aLaterFractionIsAMisfitAndIsNotRounded() {
+    mergeOther("ALTER TABLE t ALTER n TYPE numeric(12, 2)");
+    pair.put(PRODUCTION, "1,30.50,a", "4,40.00,d");
+    assertHolds(branch, "2,20,b", "3,10,c", "4,40,d");
+    assertThat(pair.misfits(branch)).containsExactly("1 22000");
+
+    pair.put(PRODUCTION, "1,31.00,a");
+    assertHolds(branch, "1,31,a", "2,20,b", "3,10,c", "4,40,d");
+    assertThat(pair.misfits(branch)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          date | timestamp | 2030-01-02 00:00:00 | 2030-01-02 03:04:05
+          date | text | 2030-01-02 | 2030-01-02 03:04:05
+          timestamp(0) | timestamp | 2030-01-02 03:04:05 | 2030-01-02 03:04:05.25
+          numeric(5, 1) | numeric(9, 3) | 1.500 | 1.550
+          int | float8 | 7 | 7.25
+          int | text | 7 | 007
+          real | float8 | 0.5 | 0.1
+          varchar(2) | text | ab | 'ab  '
+          """)
+  void onlyValuesThatTheOldTypeHoldsExactlyShow(String old, String wider, String fits, String not) {
+    mergeOther("ALTER TABLE t ADD x " + old);
+    DatabaseId older = pair.branch();
+    mergeOther("ALTER TABLE t ALTER x TYPE " + wider);
+    pair.put(PRODUCTION, "4,4,d," + fits, "5,5,e," + not);
+    pair.await(older);
+
+    assertThat(pair.rows(older)).map(row -> row.charAt(0)).containsExactly('1', '2', '3', '4');
+    assertThat(pair.misfits(older)).containsExactly("5 22000");
+    assertThat(pair.verify(older).differences()).isEmpty();
   }
 
   @Test

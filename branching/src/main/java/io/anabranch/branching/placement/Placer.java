@@ -105,6 +105,7 @@ public final class Placer {
               .anyMatch(column -> column.id().equals(reference.column()) && column.notNull());
       case Expr.Cast cast ->
           cast.operand().type().kind() != Type.Kind.JSONB && neverNull(cast.operand(), source);
+      case Expr.ExactCast cast -> neverNull(cast.operand(), source);
       default -> false;
     };
   }

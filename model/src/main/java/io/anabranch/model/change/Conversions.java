@@ -5,13 +5,13 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Tells apart what a change can do to a column's values: widen them, convert them in a way that can
@@ -66,24 +66,34 @@ public final class Conversions {
    * be told.
    */
   public static Optional<Expr> undo(Expr value, ColumnId column) {
-    return undo(value, column, new Expr.ColumnRef(value.type(), column));
+    return undo(value, column, new Expr.ColumnRef(value.type(), column), UnaryOperator.identity());
   }
 
-  private static Optional<Expr> undo(Expr value, ColumnId column, Expr result) {
+  /** Each cast is undone in the time zone that it ran in, which {@code pin} gives it. */
+  private static Optional<Expr> undo(
+      Expr value, ColumnId column, Expr result, UnaryOperator<Expr> pin) {
     return switch (value) {
       case Expr.ColumnRef reference when reference.column().equals(column) -> Optional.of(result);
-      case Expr.Cast cast when isReversible(cast) -> {
-        Type old = cast.operand().type();
-        yield undo(
-            cast.operand(),
-            column,
-            new Expr.Cast(old, result, !Typing.canAssign(cast.type(), old)));
-      }
+      case Expr.Cast cast when isReversible(cast) ->
+          undo(cast.operand(), column, pin.apply(narrow(result, cast.operand().type())), pin);
       case Expr.Pinned pinned ->
-          undo(pinned.operand(), column, result)
-              .map(back -> new Expr.Pinned(pinned.environment(), back));
+          undo(
+              pinned.operand(),
+              column,
+              result,
+              back -> new Expr.Pinned(pinned.environment(), back));
       default -> Optional.empty();
     };
+  }
+
+  /**
+   * A value that was written later may say more than the old type can, and must then be a misfit.
+   * Between integers, an ordinary cast already sees to that.
+   */
+  private static Expr narrow(Expr value, Type old) {
+    return (value.type().isInteger() && old.isInteger()) || Casts.keepsBytes(value.type(), old)
+        ? new Expr.Cast(old, value, false)
+        : new Expr.ExactCast(old, value);
   }
 
   /** Returns whether a cast, where it succeeds, keeps all that the value said. */

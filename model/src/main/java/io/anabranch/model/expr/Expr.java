@@ -25,6 +25,12 @@ public sealed interface Expr {
   /** A conversion. Only an explicit one may cut text short. */
   record Cast(Type type, Expr operand, boolean explicit) implements Expr {}
 
+  /**
+   * A conversion that fails where it would round or cut: the result must convert back to the
+   * operand. SQL has no way to write one.
+   */
+  record ExactCast(Type type, Expr operand) implements Expr {}
+
   /** A function or operator, found by its name and the types of its arguments. */
   record Call(Type type, String function, List<Expr> arguments) implements Expr {}
 

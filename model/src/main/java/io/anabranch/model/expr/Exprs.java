@@ -11,6 +11,7 @@ import io.anabranch.model.expr.Expr.Coalesce;
 import io.anabranch.model.expr.Expr.ColumnRef;
 import io.anabranch.model.expr.Expr.Compare;
 import io.anabranch.model.expr.Expr.Constant;
+import io.anabranch.model.expr.Expr.ExactCast;
 import io.anabranch.model.expr.Expr.In;
 import io.anabranch.model.expr.Expr.IsNull;
 import io.anabranch.model.expr.Expr.Not;
@@ -94,6 +95,7 @@ public final class Exprs {
     return switch (expr) {
       case Constant _, ColumnRef _, Parameter _ -> expr;
       case Cast cast -> new Cast(cast.type(), map.apply(cast.operand()), cast.explicit());
+      case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()));
       case Call call -> new Call(call.type(), call.function(), mapAll(call.arguments(), map));
       case Compare compare ->
           new Compare(compare.comparison(), map.apply(compare.left()), map.apply(compare.right()));
@@ -182,6 +184,9 @@ public final class Exprs {
         switch (expr) {
           case Call call -> Functions.of(call).volatility();
           case Cast cast
+              when Casts.dependsOnSession(cast.operand().type().kind(), cast.type().kind()) ->
+              Volatility.STABLE;
+          case ExactCast cast
               when Casts.dependsOnSession(cast.operand().type().kind(), cast.type().kind()) ->
               Volatility.STABLE;
           default -> Volatility.IMMUTABLE;

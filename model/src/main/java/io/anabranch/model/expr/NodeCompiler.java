@@ -11,6 +11,7 @@ import io.anabranch.model.expr.Expr.ColumnRef;
 import io.anabranch.model.expr.Expr.Compare;
 import io.anabranch.model.expr.Expr.Comparison;
 import io.anabranch.model.expr.Expr.Constant;
+import io.anabranch.model.expr.Expr.ExactCast;
 import io.anabranch.model.expr.Expr.In;
 import io.anabranch.model.expr.Expr.IsNull;
 import io.anabranch.model.expr.Expr.Not;
@@ -49,6 +50,7 @@ final class NodeCompiler {
       case ColumnRef column -> column(column.type(), RowCodec.fieldOf(layout, column.column()));
       case Parameter parameter -> frame -> frame.parameter(parameter.index());
       case Cast cast -> cast(cast);
+      case ExactCast cast -> exactCast(cast);
       case Call call -> call(call);
       case Compare compare -> compare(compare);
       case And and -> connective(compileAll(and.operands()), false);
@@ -107,6 +109,19 @@ final class NodeCompiler {
           ? null
           : Casts.convert(
               from, to, value, cast.explicit(), zoned ? frame.environment.zone() : ZoneOffset.UTC);
+    };
+  }
+
+  private Node exactCast(ExactCast cast) {
+    Type from = cast.operand().type();
+    Node operand = compile(cast.operand());
+    boolean zoned = Casts.dependsOnSession(from.kind(), cast.type().kind());
+    return frame -> {
+      Object value = operand.value(frame);
+      return value == null
+          ? null
+          : Casts.convertExactly(
+              from, cast.type(), value, zoned ? frame.environment.zone() : ZoneOffset.UTC);
     };
   }
 

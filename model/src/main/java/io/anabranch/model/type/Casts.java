@@ -109,6 +109,18 @@ public final class Casts {
         explicit);
   }
 
+  /** Converts a value that is not NULL, unless converting it back would give another. */
+  public static Object convertExactly(Type from, Type to, Object value, ZoneId zone) {
+    Object converted = convert(from, to, value, false, zone);
+    if (Values.compare(from, convert(to, from, converted, false, zone), value) != 0) {
+      throw new SqlException(
+          SqlState.DATA_EXCEPTION,
+          "type %s cannot hold the value \"%s\" exactly"
+              .formatted(to, TextFormat.format(from, value, zone)));
+    }
+    return converted;
+  }
+
   private static Object changeKind(Type from, Type to, Object value, ZoneId zone) {
     if (to.isText()) {
       return switch (from.kind()) {

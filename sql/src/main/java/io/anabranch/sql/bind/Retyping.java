@@ -174,6 +174,7 @@ public final class Retyping {
       case Expr.Constant _,
           Expr.ColumnRef _,
           Expr.Parameter _,
+          Expr.ExactCast _,
           Expr.IsNull _,
           Expr.Pinned _,
           Expr.Seeded _ ->

@@ -45,6 +45,7 @@ final class ExpressionPrinter {
           operand(operands.getFirst()) + " IN " + list(operands.subList(1, operands.size()));
       case Expr.Case _ -> choice(operands);
       case Expr.Coalesce _ -> "COALESCE" + list(operands);
+      case Expr.ExactCast cast -> print(new Expr.Cast(cast.type(), cast.operand(), false));
       case Expr.Pinned _, Expr.Seeded _ -> print(unwrapped(expr));
     };
   }
