@@ -7,9 +7,9 @@ import io.anabranch.shard.role.TableReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up committed rows within one task of the loop. A bulk load mostly asks for keys in one gap
- * between existing rows, so one seek that finds the end of the gap answers for all of them. Seeks
- * cost more than lookups, and go on only while the gaps that they find get used.
+ * Looks up committed rows. A bulk load mostly asks for keys in one gap between existing rows, so
+ * one seek that finds the end of the gap answers for all of them. Seeks cost more than lookups, and
+ * go on only while the gaps that they find get used.
  */
 final class CommittedRows {
   private static final int SEEK_COST = 8;
@@ -17,6 +17,7 @@ final class CommittedRows {
 
   private TableReader table;
   private @Nullable KeyRange gap;
+  private long appliedIndex = -1;
   private int credit;
 
   CommittedRows(TableReader table) {
@@ -31,10 +32,13 @@ final class CommittedRows {
     credit = 2 * SEEK_COST;
   }
 
-  /** Starts a new task. Commits may have filled the gap since the last. */
-  void readFrom(TableReader present) {
+  /** Starts a new task. A commit that was applied since the last may have filled the gap. */
+  void readFrom(TableReader present, long presentIndex) {
     table = present;
-    gap = null;
+    if (presentIndex != appliedIndex) {
+      appliedIndex = presentIndex;
+      gap = null;
+    }
   }
 
   @Nullable Bytes get(Bytes key) {

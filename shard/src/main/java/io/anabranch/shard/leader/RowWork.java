@@ -137,7 +137,7 @@ final class RowWork {
   }
 
   private boolean insert(Bytes row, @Nullable OnConflict onConflict) {
-    Bytes key = rules.codec().key(row);
+    Bytes key = rules.key(row);
     Bytes inTheWay = onConflict == null ? null : conflict(key, row, onConflict.arbiter());
     if (onConflict == null || inTheWay == null) {
       table.insert(key, row);

@@ -44,7 +44,7 @@ final class TableAccess {
 
   /** Starts a new task: since the last one, a branch may have moved the table to other trees. */
   void refresh() {
-    committed.readFrom(reader());
+    committed.readFrom(reader(), term.shard().store().appliedIndex());
   }
 
   void expectManyNewKeys() {
@@ -95,7 +95,7 @@ final class TableAccess {
     var candidates = new ArrayList<>(transaction.writes.takersOf(value));
     try (RowCursor entries = committed.table().scanIndex(value.index(), value.entries(), false)) {
       while (entries.next()) {
-        candidates.add(rules.codec().key(entries.value()));
+        candidates.add(rules.key(entries.value()));
       }
     }
     return candidates.stream()
@@ -111,7 +111,7 @@ final class TableAccess {
 
   /** Replaces a locked row, perhaps under another key. */
   void update(Bytes key, Bytes before, Bytes after) {
-    Bytes newKey = rules.codec().key(after);
+    Bytes newKey = rules.key(after);
     if (newKey.equals(key)) {
       write(key, before, after);
       return;

@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's uncommitted writes, with every version that a savepoint may bring back. */
@@ -32,7 +31,7 @@ final class WriteSet {
   /** One version of a row. The before image is the committed row, not the previous version. */
   record Write(int step, RowChange change, @Nullable Write previous) {}
 
-  private final Map<TableId, NavigableMap<Bytes, Write>> latest = new LinkedHashMap<>();
+  private final Map<TableId, TableWrites> latest = new LinkedHashMap<>();
   private final List<Write> journal = new ArrayList<>();
   private final Deque<Write> untranslated = new ArrayDeque<>(0);
   private final MemoryAccount memory;
@@ -44,12 +43,13 @@ final class WriteSet {
   }
 
   @Nullable Write find(TableId table, Bytes key) {
-    NavigableMap<Bytes, Write> rows = latest.get(table);
-    return rows == null ? null : rows.get(key);
+    TableWrites rows = latest.get(table);
+    return rows == null ? null : rows.find(key);
   }
 
   NavigableMap<Bytes, Write> of(TableId table) {
-    return latest.getOrDefault(table, Collections.emptyNavigableMap());
+    TableWrites rows = latest.get(table);
+    return rows == null ? Collections.emptyNavigableMap() : rows.byKey();
   }
 
   boolean isEmpty() {
@@ -76,26 +76,25 @@ final class WriteSet {
     }
     memory.add(heapOf(change));
     bytes += size;
-    journal.add(
-        latest
-            .computeIfAbsent(change.table(), _ -> new TreeMap<>())
-            .compute(
-                change.key(),
-                (key, previous) ->
-                    new Write(
-                        step,
-                        previous == null
-                            ? change
-                            : new RowChange(
-                                change.table(), key, previous.change().before(), change.after()),
-                        previous)));
+    Write previous = find(change.table(), change.key());
+    add(
+        new Write(
+            step,
+            previous == null
+                ? change
+                : new RowChange(
+                    change.table(), change.key(), previous.change().before(), change.after()),
+            previous));
   }
 
   /** Adds a write that is already logged, and so cannot be refused. */
   void restore(RowChange change) {
-    var write = new Write(0, change, null);
+    add(new Write(0, change, null));
+  }
+
+  private void add(Write write) {
     journal.add(write);
-    latest.computeIfAbsent(change.table(), _ -> new TreeMap<>()).put(change.key(), write);
+    latest.computeIfAbsent(write.change().table(), _ -> new TableWrites()).put(write);
   }
 
   /** Notes that a row took a unique value. It may have given the value up since. */
@@ -125,8 +124,8 @@ final class WriteSet {
   /** Returns the net change of each row. */
   List<RowChange> changes() {
     var changes = new ArrayList<RowChange>(journal.size());
-    for (NavigableMap<Bytes, Write> rows : latest.values()) {
-      for (Write write : rows.values()) {
+    for (TableWrites rows : latest.values()) {
+      for (Write write : rows.inKeyOrder()) {
         if (write.change().before() != null || write.change().after() != null) {
           changes.add(write.change());
         }

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
@@ -45,6 +46,7 @@ public final class TableRules {
   private final RowCodec codec;
   private final Frame frame;
   private final RowView view;
+  private final Buffer scratch = new Buffer();
   private final int shardKeyField;
   private final List<Computed> generated = new ArrayList<>();
   private final List<Condition> checks = new ArrayList<>();
@@ -106,6 +108,11 @@ public final class TableRules {
     }
     validate(completed);
     return completed;
+  }
+
+  public Bytes key(Bytes row) {
+    codec.key(view.wrap(row), scratch);
+    return scratch.toBytes();
   }
 
   /** Throws if the row breaks a rule other than uniqueness. */

@@ -31,11 +31,11 @@ class CommittedRowsTest {
   }
 
   @Test
-  void aGapIsForgottenBetweenTasks() {
+  void aGapIsForgottenAfterACommit() {
     rows.expectManyNewKeys();
     assertThat(rows.get(key(1))).isNull();
     table.put(key(2), key(2));
-    rows.readFrom(reader);
+    rows.readFrom(reader, 1);
 
     assertThat(rows.get(key(2))).isEqualTo(key(2));
   }

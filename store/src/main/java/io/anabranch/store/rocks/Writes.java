@@ -8,9 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -24,8 +22,7 @@ public final class Writes {
 
   private final Rocks rocks;
 
-  /** An empty value deletes its key. */
-  private final Map<Space, NavigableMap<Bytes, Optional<Bytes>>> pending = new HashMap<>();
+  private final Map<Space, PendingWrites> pending = new HashMap<>();
 
   public Writes(Rocks rocks) {
     this.rocks = rocks;
@@ -33,7 +30,7 @@ public final class Writes {
 
   /** Sets a key's value, or deletes it for null. */
   public void set(Space space, Bytes key, @Nullable Bytes value) {
-    pending.computeIfAbsent(space, _ -> new TreeMap<>()).put(key, Optional.ofNullable(value));
+    pending.computeIfAbsent(space, _ -> new PendingWrites()).add(key, value);
   }
 
   public @Nullable Bytes get(Space space, Bytes key) {
@@ -72,30 +69,29 @@ public final class Writes {
   }
 
   private NavigableMap<Bytes, Optional<Bytes>> pendingIn(Space space) {
-    return pending.getOrDefault(space, Collections.emptyNavigableMap());
+    PendingWrites writes = pending.get(space);
+    return writes == null ? Collections.emptyNavigableMap() : writes.byKey();
   }
 
   /** Applies the writes, and returns about how much write buffer they took. */
   public long commit() {
     return rocks.call(db -> {
-      try (WriteBatch batch = new WriteBatch()) {
-        for (var space : pending.entrySet()) {
-          ColumnFamilyHandle family = rocks.families().handle(space.getKey().family());
-          for (var write : space.getValue().entrySet()) {
-            byte[] key = space.getKey().stored(write.getKey());
-            if (write.getValue().isPresent()) {
-              batch.put(family, key, write.getValue().get().array());
-            } else {
-              batch.delete(family, key);
-            }
-          }
-        }
+      try (WriteBatch batch = encoded()) {
         db.write(rocks.unlogged(), batch);
         return batch.getDataSize() + (long) ENTRY_OVERHEAD_BYTES * batch.count();
       } finally {
         clear();
       }
     });
+  }
+
+  private WriteBatch encoded() {
+    var encoder = new BatchEncoder();
+    pending.forEach((space, writes) -> {
+      int family = rocks.families().handle(space.family()).getID();
+      writes.forEach((key, value) -> encoder.add(family, space.slot(), key, value.orElse(null)));
+    });
+    return encoder.finish();
   }
 
   public void clear() {

@@ -1,0 +1,57 @@
+package io.anabranch.store.rocks;
+
+import io.anabranch.base.Bytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.WriteBatch;
+
+/**
+ * Lays out a write batch as RocksDB holds it, which is also how it logs one, so the layout is
+ * fixed. Handing over a whole batch takes one native call, where each entry would take its own.
+ */
+final class BatchEncoder {
+  private static final int COUNT_AT = Long.BYTES;
+  private static final int HEADER_BYTES = COUNT_AT + Integer.BYTES;
+  private static final byte DELETE_IN_FAMILY = 4;
+  private static final byte PUT_IN_FAMILY = 5;
+  private static final int MAX_FRAMING_BYTES = 1 + 3 * 5 + Space.PREFIX_BYTES;
+
+  private ByteBuffer out = ByteBuffer.allocate(1024).position(HEADER_BYTES);
+  private int count;
+
+  /** Adds a put, or a delete for null. */
+  void add(int familyId, long slot, Bytes key, @Nullable Bytes value) {
+    reserve(MAX_FRAMING_BYTES + key.length() + (value == null ? 0 : value.length()));
+    out.put(value == null ? DELETE_IN_FAMILY : PUT_IN_FAMILY);
+    putVarint(familyId);
+    putVarint(Space.PREFIX_BYTES + key.length());
+    out.putLong(slot).put(key.array());
+    if (value != null) {
+      putVarint(value.length());
+      out.put(value.array());
+    }
+    count++;
+  }
+
+  /** Returns the batch, which the caller closes. */
+  WriteBatch finish() {
+    out.putInt(COUNT_AT, Integer.reverseBytes(count));
+    return new WriteBatch(Arrays.copyOf(out.array(), out.position()));
+  }
+
+  private void putVarint(int value) {
+    int rest = value;
+    for (; rest >= 0x80; rest >>>= 7) {
+      out.put((byte) (rest | 0x80));
+    }
+    out.put((byte) rest);
+  }
+
+  private void reserve(int bytes) {
+    if (out.remaining() < bytes) {
+      out =
+          ByteBuffer.allocate(Math.max(out.position() + bytes, 2 * out.capacity())).put(out.flip());
+    }
+  }
+}
