@@ -55,9 +55,7 @@ final class RocksStore implements Store, Ledger.Listener {
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
     ledger = new Ledger(rocks, this);
-    builder =
-        new Builder(
-            rocks, ledger, loop, storage.workers(), storage.tuning(), builds, this::requestSweep);
+    builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
     Set<String> needed = builder.neededFolders();

@@ -6,7 +6,6 @@ import io.anabranch.store.BuildProgress;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
-import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Tree;
@@ -34,7 +33,6 @@ public final class Builder {
   private final Ledger ledger;
   private final Loop loop;
   private final Workers workers;
-  private final Tuning tuning;
   private final Path folder;
   private final Pace pace;
   private final Runnable onEnd;
@@ -48,18 +46,11 @@ public final class Builder {
    * left garbage.
    */
   public Builder(
-      Rocks rocks,
-      Ledger ledger,
-      Loop loop,
-      Workers workers,
-      Tuning tuning,
-      Path folder,
-      Runnable onEnd) {
+      Rocks rocks, Ledger ledger, Loop loop, Workers workers, Path folder, Runnable onEnd) {
     this.rocks = rocks;
     this.ledger = ledger;
     this.loop = loop;
     this.workers = workers;
-    this.tuning = tuning;
     this.folder = folder;
     this.onEnd = onEnd;
     pace = new Pace(workers.scheduler());
@@ -101,7 +92,6 @@ public final class Builder {
     Workshop workshop =
         new Workshop(
             folder.resolve(Long.toString(build.id())),
-            tuning,
             workers.sortBytes(),
             workers.leastRangeBytes() / MARKS_PER_RANGE);
     Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), build);

@@ -13,7 +13,9 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Spaces;
 import io.anabranch.store.tree.Tally;
@@ -129,23 +131,37 @@ final class BulkLoad {
 
   private Product scan(String name, KeyRange range) {
     Meter.Part part = meter.part();
-    Product product =
-        workshop.once(
-            name,
-            Product.class,
-            () -> {
-              try (View view = crew.view();
-                  Task task = new Task(workshop, name, build.members().size(), crew.shift());
-                  Scan scan = build.input().scan(view, range, SpaceScan.Order.BULK)) {
-                return task.run(
-                    scan,
-                    part.counting(
-                        new Pipeline(build, task).childrenOf(build.source(), build.layout())));
-              }
-            });
+    Product product = workshop.once(name, Product.class, () -> scan(name, range, part));
     part.finish(product);
     Failpoints.reach("build.range-done");
     return product;
+  }
+
+  private Product scan(String name, KeyRange range, Meter.Part part) {
+    Space source = build.input().live();
+    List<TableFile> links = link(name, source, range);
+    Scan live = new MergeScan(workshop.folder(), links, source, range, MergeScan.LATEST);
+    // The view comes after the links, so it has an image for every write that the files have.
+    try (View view = crew.view();
+        Task task = new Task(workshop, name, build.members().size(), crew.shift());
+        Scan scan = build.input().over(live, view, range, SpaceScan.Order.BULK)) {
+      return task.run(
+          scan,
+          part.counting(new Pipeline(build, task).childrenOf(build.source(), build.layout())));
+    } finally {
+      links.forEach(link -> Folders.delete(workshop.file(link.name())));
+    }
+  }
+
+  /** Each task links its own files, so that a long build holds on to few that were compacted. */
+  private List<TableFile> link(String task, Space source, KeyRange range) {
+    try (View _ = crew.view()) {
+      return rocks.link(
+          source.family(),
+          file -> file.overlaps(source, range),
+          workshop.folder(),
+          task + ".from.");
+    }
   }
 
   /**

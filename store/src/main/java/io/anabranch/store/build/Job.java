@@ -4,12 +4,10 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
-import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.BuildProgress;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
-import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Spaces;
@@ -40,8 +38,6 @@ final class Job {
 
   /** Ends a slice under a simulated clock too, which stands still. */
   private static final long LEAST_NANOS_PER_KEY = 4_000;
-
-  private static final int RANGES_WORTH_KEEPING = 16;
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -85,10 +81,8 @@ final class Job {
   Build run(Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
-    Build build =
-        start.loaded()
-            ? start
-            : start.input().tally().count() <= crew.workers().smallRows() ? copy() : bulkLoad();
+    boolean small = start.input().tally().count() <= crew.workers().smallRows();
+    Build build = start.loaded() ? start : small ? copy() : bulkLoad();
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
@@ -101,7 +95,12 @@ final class Job {
       verifying.run();
       return true;
     });
-    new Verifier(rocks, build, crew).verify();
+    Verifier verifier = new Verifier(rocks, build, workshop, crew);
+    if (small) {
+      verifier.verifyInPlace();
+    } else {
+      verifier.verifyFiles();
+    }
     Failpoints.reach("build.verified");
     LOG.info(
         "Built {} trees from {} rows of {}: {} ms to load, {} to catch up, {} to verify",
@@ -125,12 +124,9 @@ final class Job {
   }
 
   private Build bulkLoad() {
-    // Finished ranges are of use after a crash only if the build that they belong to survives it.
-    // A short build is cheaper to repeat.
-    if (crew.workers().chore(this::sourceBytes)
-        > RANGES_WORTH_KEEPING * crew.workers().leastRangeBytes()) {
-      crew.workers().runChore(rocks.families()::flush);
-    }
+    // The source is read from its files. And finished ranges are of use after a crash only if the
+    // build that they belong to survives it.
+    crew.workers().runChore(rocks.families()::flush);
     BulkLoad load = new BulkLoad(rocks, start, workshop, crew, meter);
     Product product = load.write();
     long family = crew.workers().chore(rocks.families()::create);
@@ -141,12 +137,6 @@ final class Job {
       return onLoop(() -> ledger.load(start, spaces, tallies));
     } finally {
       rocks.families().settle(family);
-    }
-  }
-
-  private long sourceBytes() {
-    try (View _ = crew.view()) {
-      return rocks.size(start.input().live(), KeyRange.ALL);
     }
   }
 

@@ -6,6 +6,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Folders;
 import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.sst.MergeScan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -59,7 +60,7 @@ final class Merger {
       List<SortedFile> files,
       Set<Bytes> cuts,
       Function<Task, Sink> sink) {
-    List<List<SortedFile>> runs = runs(files);
+    List<List<SortedFile>> runs = MergeScan.runs(files, SortedFile::first, SortedFile::last);
     for (int pass = 0; runs.size() > MOST_RUNS; pass++) {
       List<List<SortedFile>> longer = new ArrayList<>();
       for (List<List<SortedFile>> group : Lists.partition(runs, MOST_RUNS)) {
@@ -90,7 +91,7 @@ final class Merger {
                     () -> {
                       try (Task task =
                               new Task(workshop, name + "." + i, sortShares, crew.shift());
-                          Scan scan = new MergeScan(workshop, runs, pieces.get(i))) {
+                          Scan scan = scan(files, pieces.get(i))) {
                         return task.run(scan, sink.apply(task));
                       }
                     }));
@@ -102,6 +103,15 @@ final class Merger {
       });
     }
     return Product.sum(products);
+  }
+
+  private Scan scan(List<SortedFile> files, KeyRange range) {
+    return new MergeScan(
+        workshop.folder(),
+        files.stream().map(SortedFile::table).toList(),
+        files.getFirst().space(),
+        range,
+        MergeScan.LATEST);
   }
 
   private List<KeyRange> pieces(List<SortedFile> files, Set<Bytes> required) {
@@ -135,18 +145,6 @@ final class Merger {
       end = end == null || file.last().compareTo(end) > 0 ? file.last() : end;
     }
     return knots;
-  }
-
-  /** Chains files that follow each other into as few runs as possible. */
-  private static List<List<SortedFile>> runs(List<SortedFile> files) {
-    List<List<SortedFile>> runs = new ArrayList<>();
-    for (SortedFile file : byFirstKey(files)) {
-      runs.stream()
-          .filter(run -> run.getLast().last().compareTo(file.first()) < 0)
-          .findFirst()
-          .ifPresentOrElse(run -> run.add(file), () -> runs.add(new ArrayList<>(List.of(file))));
-    }
-    return runs;
   }
 
   private static List<SortedFile> byFirstKey(List<SortedFile> files) {

@@ -2,6 +2,8 @@ package io.anabranch.store.build;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.TableFile;
 import java.util.List;
 
 /**
@@ -15,6 +17,17 @@ record SortedFile(Output output, String name, Bytes last, List<Mark> marks) {
 
   Bytes first() {
     return marks.getFirst().key();
+  }
+
+  /** Returns its space, in a family that is yet to be made. */
+  Space space() {
+    return new Space(Space.RECORDS_FAMILY, output.slot());
+  }
+
+  TableFile table() {
+    Space space = space();
+    return new TableFile(
+        name, Bytes.wrap(space.stored(first())), Bytes.wrap(space.stored(last)), 0);
   }
 
   boolean overlaps(KeyRange range) {

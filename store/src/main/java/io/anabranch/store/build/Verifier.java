@@ -1,35 +1,58 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Failpoints;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Folders;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * Reads a build's members back at one moment, and compares them with the tallies of what was
+ * Reads a build's members back as of one moment, and compares them with the tallies of what was
  * computed.
  */
 final class Verifier {
-  private record Piece(Space space, KeyRange range) {}
+  /** Part of a space, which one task reads. */
+  record Piece(Space space, KeyRange range) {}
+
+  /**
+   * The moment that is read back. The links keep its files, so it outlasts a restart.
+   *
+   * @param sequence RocksDB's number of the last write before it
+   */
+  record Moment(
+      long sequence, List<TableFile> links, List<Piece> pieces, Map<Space, Tally> expected) {}
 
   private final Rocks rocks;
   private final Build build;
+  private final Workshop workshop;
   private final Crew crew;
+  private final List<Space> spaces;
 
-  Verifier(Rocks rocks, Build build, Crew crew) {
+  Verifier(Rocks rocks, Build build, Workshop workshop, Crew crew) {
     this.rocks = rocks;
     this.build = build;
+    this.workshop = workshop;
     this.crew = crew;
+    spaces =
+        build.members().stream()
+            .flatMap(
+                member -> Objects.requireNonNull(build.spaces().get(member.id())).all().stream())
+            .toList();
   }
 
   static void requireEqual(String what, Tally expected, Tally found) {
@@ -38,44 +61,97 @@ final class Verifier {
     }
   }
 
-  void verify() {
-    List<Space> spaces =
-        build.members().stream()
-            .flatMap(
-                member -> Objects.requireNonNull(build.spaces().get(member.id())).all().stream())
-            .toList();
-    try (View view = crew.view()) {
-      List<Piece> pieces = crew.run(() -> pieces(view, spaces));
-      List<Tally> tallies = crew.runAll(pieces.size(), i -> read(view, pieces.get(i)));
-      Map<Space, Tally> found = new HashMap<>();
-      for (int i = 0; i < pieces.size(); i++) {
-        found.merge(pieces.get(i).space(), tallies.get(i), Tally::plus);
+  /** Reads a small build through RocksDB, which needs no flush. */
+  void verifyInPlace() {
+    crew.run(() -> {
+      try (View view = crew.view()) {
+        expected(view)
+            .forEach((space, tally) ->
+                requireEqual(
+                    "the built " + space,
+                    tally,
+                    read(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK))));
+        return true;
       }
-      found.forEach(
-          (space, tally) -> requireEqual("the built " + space, Tally.read(view, space), tally));
-      Tally source = build.live() ? Tally.read(view, build.input().live()) : build.input().tally();
-      requireEqual(
-          "the rows taken from " + build.source(), source, Tally.read(view, build.consumed()));
-    }
+    });
   }
 
-  private List<Piece> pieces(View view, List<Space> spaces) {
-    List<Piece> pieces = new ArrayList<>();
+  /** Reads a build that has a family of its own from that family's files. */
+  void verifyFiles() {
+    Moment moment =
+        crew.workers()
+            .chore(() -> rocks.call(_ -> workshop.once("moment", Moment.class, this::moment)));
+    List<Piece> pieces = moment.pieces();
+    List<Tally> tallies = crew.runAll(pieces.size(), i -> read(moment, i));
+    Map<Space, Tally> found = new HashMap<>();
+    for (int i = 0; i < pieces.size(); i++) {
+      found.merge(pieces.get(i).space(), tallies.get(i), Tally::plus);
+    }
     for (Space space : spaces) {
-      long target = Ranges.targetBytes(rocks.size(space, KeyRange.ALL), crew.workers());
-      Ranges.between(Ranges.cuts(rocks, view, space, target))
-          .forEach(range -> pieces.add(new Piece(space, range)));
+      requireEqual(
+          "the built " + space,
+          Objects.requireNonNull(moment.expected().get(space)),
+          found.getOrDefault(space, Tally.ZERO));
     }
-    return pieces;
   }
 
-  private Tally read(View view, Piece piece) {
+  private Moment moment() {
+    try (View view = crew.view()) {
+      Map<Space, Tally> expected = expected(view);
+      // The open view keeps the versions that it sees in whatever files are written meanwhile.
+      rocks.families().flush();
+      Folders.create(workshop.folder());
+      List<TableFile> links =
+          rocks.link(spaces.getFirst().family(), _ -> true, workshop.folder(), "moment.");
+      List<Piece> pieces = new ArrayList<>();
+      for (Space space : spaces) {
+        if (links.stream().anyMatch(file -> file.overlaps(space, KeyRange.ALL))) {
+          long target = Ranges.targetBytes(rocks.size(space, KeyRange.ALL), crew.workers());
+          Ranges.between(Ranges.cuts(rocks, view, space, target))
+              .forEach(range -> pieces.add(new Piece(space, range)));
+        }
+      }
+      return new Moment(view.sequence(), links, pieces, expected);
+    }
+  }
+
+  /** Returns the members' tallies, once it is plain that they reflect the whole source. */
+  private Map<Space, Tally> expected(View view) {
+    Tally source = build.live() ? Tally.read(view, build.input().live()) : build.input().tally();
+    requireEqual(
+        "the rows taken from " + build.source(), source, Tally.read(view, build.consumed()));
+    Map<Space, Tally> tallies = new LinkedHashMap<>();
+    spaces.forEach(space -> tallies.put(space, Tally.read(view, space)));
+    return tallies;
+  }
+
+  private Tally read(Moment moment, int number) {
+    Piece piece = moment.pieces().get(number);
+    Tally tally =
+        workshop.once(
+            "read." + number,
+            Tally.class,
+            () ->
+                read(
+                    new MergeScan(
+                        workshop.folder(),
+                        moment.links(),
+                        piece.space(),
+                        piece.range(),
+                        moment.sequence())));
+    Failpoints.reach("build.piece-read");
+    return tally;
+  }
+
+  private Tally read(Scan scan) {
     Tally.Counter counter = new Tally.Counter();
     Shift shift = crew.shift();
-    try (Scan scan = view.scan(piece.space(), piece.range(), SpaceScan.Order.BULK)) {
+    try (scan) {
       while (scan.next()) {
-        counter.add(scan.key(), scan.value());
-        shift.worked(scan.key().length() + scan.value().length());
+        Span key = scan.key();
+        Span value = scan.value();
+        counter.add(key, value);
+        shift.worked(key.length() + value.length());
       }
     }
     return counter.tally();

@@ -6,7 +6,6 @@ import io.anabranch.base.Wire;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Folders;
-import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -17,7 +16,7 @@ import java.util.function.Supplier;
  *
  * @param markBytes how finely a merge can be split
  */
-record Workshop(Path folder, Tuning tuning, int sortBytes, long markBytes) {
+record Workshop(Path folder, int sortBytes, long markBytes) {
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.*;
 
@@ -244,6 +245,14 @@ public final class Rocks implements AutoCloseable {
               SizeApproximationFlag.INCLUDE_FILES,
               SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
     }
+  }
+
+  /**
+   * Links those files of a family that are wanted into a folder, under a prefix. Together they hold
+   * the family as of its last flush, and the links keep them whatever is compacted later.
+   */
+  public List<TableFile> link(long family, Predicate<TableFile> wanted, Path into, String prefix) {
+    return call(db -> new Links(db, families.handle(family), into, prefix).make(wanted));
   }
 
   /** Deletes the files that lie wholly within a range, even from under open views. Blocks. */

@@ -37,11 +37,11 @@ public record Space(long family, long slot) {
     return ByteBuffer.allocate(PREFIX_BYTES + key.length()).putLong(slot).put(key.array()).array();
   }
 
-  byte[] lowerBound(KeyRange range) {
+  public byte[] lowerBound(KeyRange range) {
     return stored(range.from());
   }
 
-  byte[] upperBound(KeyRange range) {
+  public byte[] upperBound(KeyRange range) {
     return range.to() == null
         ? new Space(family, slot + 1).stored(Bytes.EMPTY)
         : stored(range.to());

@@ -3,6 +3,7 @@ package io.anabranch.store.rocks;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.*;
+import org.rocksdb.ChecksumType;
 
 /** Every RocksDB setting, and the cache that a node's stores share. */
 public final class Tuning implements AutoCloseable {
@@ -12,6 +13,11 @@ public final class Tuning implements AutoCloseable {
 
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
+
+  /** The builder reads and writes tables itself, so their format is fixed here. */
+  public static final int TABLE_VERSION = 5;
+
+  public static final int BLOCK_BYTES = 16 << 10;
 
   static {
     RocksDB.loadLibrary();
@@ -23,9 +29,6 @@ public final class Tuning implements AutoCloseable {
   private final ColumnFamilyOptions treeFamily;
   private final ColumnFamilyOptions logFamily;
   private final ColumnFamilyOptions idleFamily;
-  private final Options filteredFile;
-  private final Options plainFile;
-  private final EnvOptions fileWrites;
 
   /**
    * Makes the settings. Repeatable ones, for simulations, start no compactions and take no
@@ -39,21 +42,18 @@ public final class Tuning implements AutoCloseable {
     BlockBasedTableConfig filtered =
         table(cache).setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
     treeFamily = family(filtered);
-    ColumnFamilyOptions plain = family(table(cache));
     logFamily = family(table(cache)).setLevel0FileNumCompactionTrigger(1);
     idleFamily = family(filtered).setDisableAutoCompactions(true);
-    DBOptions database = own(database());
-    filteredFile = own(new Options(database, treeFamily));
-    plainFile = own(new Options(database, plain));
-    // The builder syncs its own files as they grow.
-    fileWrites = own(new EnvOptions(database)).setBytesPerSync(0);
   }
 
   private static BlockBasedTableConfig table(Cache cache) {
     // Partitioned indexes and filters live in the cache, so memory does not grow with the data.
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
-        .setBlockSize(16 * KIB)
+        .setFormatVersion(TABLE_VERSION)
+        .setChecksumType(ChecksumType.kXXH3)
+        .setIndexBlockRestartInterval(1)
+        .setBlockSize(BLOCK_BYTES)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocks(true)
         .setPinTopLevelIndexAndFilter(true);
@@ -110,15 +110,6 @@ public final class Tuning implements AutoCloseable {
       return idleFamily;
     }
     return family == Space.LOG_FAMILY ? logFamily : treeFamily;
-  }
-
-  /** Returns a writer of one file. A filter pays only where keys are looked up one by one. */
-  public SstFileWriter fileWriter(boolean filtered) {
-    return new SstFileWriter(fileWrites, filtered ? filteredFile : plainFile);
-  }
-
-  public SstFileReader fileReader() {
-    return new SstFileReader(plainFile);
   }
 
   private <T extends AbstractNativeReference> T own(T resource) {

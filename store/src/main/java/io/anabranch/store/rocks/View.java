@@ -52,6 +52,12 @@ public final class View implements AutoCloseable {
     return scan(space, KeyRange.ALL, SpaceScan.Order.FORWARD);
   }
 
+  /** Returns RocksDB's number of the last write that the view sees. */
+  public synchronized long sequence() {
+    requireOpen();
+    return snapshot.getSequenceNumber();
+  }
+
   public synchronized boolean isClosed() {
     return closed;
   }

@@ -28,10 +28,16 @@ public record Frozen(Space live, Space images, Tally tally) {
   }
 
   public Scan scan(View view, KeyRange range, SpaceScan.Order order) {
+    return over(view.scan(live, range, order), view, range, order);
+  }
+
+  /**
+   * Turns a scan of the live entries into one of the frozen. It may show any moment from the freeze
+   * to the view.
+   */
+  public Scan over(Scan entries, View view, KeyRange range, SpaceScan.Order order) {
     return new Overlay(
-        view.scan(live, range, order),
-        view.scan(images, range, order),
-        order == SpaceScan.Order.REVERSE ? -1 : 1);
+        entries, view.scan(images, range, order), order == SpaceScan.Order.REVERSE ? -1 : 1);
   }
 
   private static final class Overlay implements Scan {

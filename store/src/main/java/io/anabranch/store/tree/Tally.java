@@ -1,7 +1,7 @@
 package io.anabranch.store.tree;
 
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.store.rocks.Keys;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Tally(long count, long digest) {
   public static final Tally ZERO = new Tally(0, 0);
-  private static final HashFunction HASH = Hashing.farmHashFingerprint64();
+  private static final Hasher64 HASH = Hashing.komihash5_0();
   private static final long ODD_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   public Tally plus(Tally other) {
@@ -40,7 +40,7 @@ public record Tally(long count, long digest) {
   }
 
   private static long hash(Span span) {
-    return HASH.hashBytes(span.array(), span.from(), span.length()).asLong();
+    return HASH.hashBytesToLong(span.array(), span.from(), span.length());
   }
 
   /** Returns the key of a space's tally in {@link Space#TALLIES}. */

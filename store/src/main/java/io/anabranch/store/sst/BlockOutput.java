@@ -1,0 +1,100 @@
+package io.anabranch.store.sst;
+
+import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Tuning;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+
+/**
+ * Appends blocks to a new table. It syncs each small piece as it goes, so that a sync of the Raft
+ * log never waits behind much.
+ */
+final class BlockOutput implements AutoCloseable {
+  private static final int PIECE_BYTES = 128 << 10;
+  private static final int PAGE_BYTES = 4 << 10;
+  private static final LZ4Compressor COMPRESSOR = Format.LZ4.fastCompressor();
+
+  private final FileChannel channel;
+  private final Encoder pending = new Encoder();
+  private long written;
+
+  BlockOutput(Path file) {
+    channel =
+        Failures.call(() ->
+            FileChannel.open(
+                file,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE));
+  }
+
+  long offset() {
+    return written + pending.length();
+  }
+
+  Format.Handle add(byte[] block, int length) {
+    int start = pending.length();
+    pending.bytes(block, 0, length);
+    return seal(start, Format.UNCOMPRESSED);
+  }
+
+  /** Compresses the block, unless that saves less than an eighth. */
+  Format.Handle addCompressed(byte[] block, int length) {
+    int start = pending.length();
+    int room = COMPRESSOR.maxCompressedLength(length);
+    pending.varint(length).reserve(room);
+    int size = COMPRESSOR.compress(block, 0, length, pending.array(), pending.length(), room);
+    if (size > length - length / 8) {
+      pending.length(start);
+      return add(block, length);
+    }
+    pending.length(pending.length() + size);
+    return seal(start, Format.LZ4_COMPRESSED);
+  }
+
+  private Format.Handle seal(int start, byte compression) {
+    int size = pending.length() - start;
+    Format.Handle handle = new Format.Handle(written + start, size);
+    int checksum = Format.checksum(pending.array(), start, size, compression);
+    pending.fixed8(compression).fixed32(checksum);
+    if (pending.length() >= PIECE_BYTES) {
+      // A partial page would go to the disk twice.
+      write(pending.length() / PAGE_BYTES * PAGE_BYTES);
+    }
+    return handle;
+  }
+
+  /** Ends the file with its footer, and makes it durable. */
+  void finish(Format.Handle names, Format.Handle index) {
+    Encoder footer = new Encoder().fixed8(Format.XXH3_CHECKSUM);
+    names.write(footer);
+    index.write(footer);
+    pending
+        .bytes(Arrays.copyOf(footer.copy(), Format.FOOTER_VERSION_AT))
+        .fixed32(Tuning.TABLE_VERSION)
+        .fixed64(Format.MAGIC);
+    write(pending.length());
+  }
+
+  private void write(int count) {
+    ByteBuffer piece = ByteBuffer.wrap(pending.array(), 0, count);
+    Failures.run(() -> {
+      while (piece.hasRemaining()) {
+        channel.write(piece);
+      }
+      channel.force(false);
+    });
+    written += count;
+    int rest = pending.length() - count;
+    pending.length(0).bytes(pending.array(), count, rest);
+  }
+
+  @Override
+  public void close() {
+    Failures.run(channel::close);
+  }
+}

@@ -1,0 +1,90 @@
+package io.anabranch.store.sst;
+
+import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Span;
+import java.util.Arrays;
+
+/** Steps through the entries of one block after another. */
+final class BlockReader {
+  /** The bits above the count of restarts are flags. */
+  private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
+
+  private final Encoder block = new Encoder();
+  private final Decoder in = new Decoder();
+  private int end;
+  private byte[] key = new byte[64];
+  private int keyLength;
+  private int valueFrom;
+  private int valueLength;
+  private boolean repeated;
+
+  BlockReader load(BlockFile file, Format.Handle handle) {
+    file.read(handle, block);
+    int countAt = block.length() - Integer.BYTES;
+    end =
+        countAt
+            - ((int) Format.INT.get(block.array(), countAt) & RESTART_COUNT_MASK) * Integer.BYTES;
+    in.at(block.array(), 0);
+    return this;
+  }
+
+  boolean hasNext() {
+    return in.position() < end;
+  }
+
+  /** Steps to an entry whose value states its length. */
+  void next() {
+    int shared = (int) in.varint();
+    int rest = (int) in.varint();
+    valueLength = (int) in.varint();
+    repeated = shared + rest == keyLength && continuesKey(shared);
+    readKey(shared, rest);
+    valueFrom = in.skip(valueLength);
+  }
+
+  /** Steps to an entry of an index. */
+  Format.Handle nextHandle() {
+    int shared = (int) in.varint();
+    if (shared != 0) {
+      throw Failures.damaged("an index entry is not a restart");
+    }
+    readKey(0, (int) in.varint());
+    return Format.Handle.read(in);
+  }
+
+  /** The first byte that is not shared nearly always differs, so a loop beats a library call. */
+  private boolean continuesKey(int shared) {
+    byte[] bytes = in.array();
+    for (int i = shared, at = in.position(); i < keyLength - Format.TAG_BYTES; i++, at++) {
+      if (key[i] != bytes[at]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void readKey(int shared, int rest) {
+    keyLength = shared + rest;
+    if (keyLength > key.length) {
+      key = Arrays.copyOf(key, 2 * keyLength);
+    }
+    System.arraycopy(in.array(), in.skip(rest), key, shared, rest);
+  }
+
+  /** Returns whether the key differs from the one before only in its tag. */
+  boolean repeated() {
+    return repeated;
+  }
+
+  byte[] key() {
+    return key;
+  }
+
+  int keyLength() {
+    return keyLength;
+  }
+
+  Span value(Span into) {
+    return into.set(in.array(), valueFrom, valueLength);
+  }
+}

@@ -1,0 +1,123 @@
+package io.anabranch.store.sst;
+
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.TableFile;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/**
+ * Reads one key range of one table. For each key it stops at the newest version up to a sequence
+ * number, which may be a deletion.
+ */
+final class TableCursor implements AutoCloseable {
+  private final BlockFile file;
+  private final BlockReader partitions = new BlockReader();
+  private final BlockReader blocks = new BlockReader();
+  private final BlockReader entries = new BlockReader();
+  private final byte[] from;
+  private final byte[] to;
+  private final long leastSequence;
+  private final long mostSequence;
+  private int indexTagBytes;
+  private boolean opened;
+
+  /** Whether the block may hold keys outside the range, which only the first and last do. */
+  private boolean atEdge;
+
+  private boolean pastFirstBlock;
+  private boolean keyTaken;
+  private long tag;
+
+  TableCursor(Path folder, TableFile table, byte[] from, byte[] to, long mostSequence) {
+    this.from = from;
+    this.to = to;
+    this.mostSequence = mostSequence;
+    leastSequence = table.leastSequence();
+    file = new BlockFile(folder.resolve(table.name()));
+  }
+
+  boolean next() {
+    while (entries.hasNext() || nextBlock()) {
+      entries.next();
+      if (atEdge && compare(entries, Format.TAG_BYTES, to) >= 0) {
+        return false;
+      }
+      keyTaken &= entries.repeated();
+      tag = (long) Format.LONG.get(entries.key(), entries.keyLength() - Format.TAG_BYTES);
+      if (!keyTaken
+          && sequence() <= mostSequence
+          && (!atEdge || compare(entries, Format.TAG_BYTES, from) >= 0)) {
+        keyTaken = true;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** An index entry's key is at or above every key of its block, and below those of the next. */
+  private boolean nextBlock() {
+    while (blocks.hasNext() || nextPartition()) {
+      Format.Handle block = blocks.nextHandle();
+      if (compare(blocks, indexTagBytes, from) >= 0) {
+        atEdge = !pastFirstBlock || compare(blocks, indexTagBytes, to) >= 0;
+        pastFirstBlock = true;
+        if (entries.load(file, block).hasNext()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean nextPartition() {
+    if (!opened) {
+      opened = true;
+      BlockFile.Contents contents = file.contents();
+      indexTagBytes = contents.indexKeysTagged() ? Format.TAG_BYTES : 0;
+      partitions.load(file, contents.index());
+    }
+    while (partitions.hasNext()) {
+      Format.Handle partition = partitions.nextHandle();
+      if (compare(partitions, indexTagBytes, from) >= 0 && blocks.load(file, partition).hasNext()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int compare(BlockReader entry, int tagBytes, byte[] bound) {
+    return Arrays.compareUnsigned(
+        entry.key(), 0, entry.keyLength() - tagBytes, bound, 0, bound.length);
+  }
+
+  /** The entries of an ingested file say zero, and have the number that the file was given. */
+  long sequence() {
+    return Math.max(tag >>> Byte.SIZE, leastSequence);
+  }
+
+  boolean deleted() {
+    int kind = (int) tag & 0xff;
+    if (kind > Format.VALUE) {
+      throw file.damaged("has an entry of the unknown kind " + kind);
+    }
+    return kind == Format.DELETION;
+  }
+
+  /** Shows the key within its space. */
+  Span key(Span into) {
+    return into.set(
+        entries.key(),
+        Space.PREFIX_BYTES,
+        entries.keyLength() - Space.PREFIX_BYTES - Format.TAG_BYTES);
+  }
+
+  Span value(Span into) {
+    return entries.value(into);
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

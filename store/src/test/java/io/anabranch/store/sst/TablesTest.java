@@ -1,0 +1,229 @@
+package io.anabranch.store.sst;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.StoreException;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.TableFile;
+import io.anabranch.store.rocks.Tuning;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.rocks.Writes;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.PerfLevel;
+
+/** Holds the reader and the writer of tables to RocksDB's own. */
+class TablesTest {
+  private static final long SLOT = 40;
+
+  @TempDir Path folder;
+  private final Tuning tuning = new Tuning(4 << 20, 16 << 20, false);
+  private Rocks rocks;
+  private Space space;
+
+  @BeforeEach
+  void open() {
+    rocks = new Rocks(folder.resolve("database"), tuning, Rocks.Use.SERVE);
+    space = new Space(rocks.families().create(), SLOT);
+  }
+
+  @AfterEach
+  void close() {
+    rocks.close();
+    tuning.close();
+  }
+
+  /** Few distinct bytes, both signs among them, so that keys share starts and are each other's. */
+  private static Bytes key(RandomGenerator random) {
+    byte[] key = new byte[1 + random.nextInt(random.nextInt(200) == 0 ? 300 : 12)];
+    for (int i = 0; i < key.length; i++) {
+      key[i] = (byte) (random.nextInt(4) * 85);
+    }
+    return Bytes.wrap(key);
+  }
+
+  private static Bytes value(RandomGenerator random) {
+    byte[] value = new byte[random.nextInt(random.nextInt(2000) == 0 ? 300_000 : 200)];
+    if (random.nextBoolean()) {
+      random.nextBytes(value);
+    }
+    return Bytes.wrap(value);
+  }
+
+  private static NavigableMap<Bytes, Bytes> entries(RandomGenerator random, int count) {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    while (entries.size() < count) {
+      entries.put(key(random), value(random));
+    }
+    return entries;
+  }
+
+  private Path write(SortedMap<Bytes, Bytes> entries, boolean filtered) {
+    Path file = folder.resolve("written.sst");
+    try (TableWriter writer = new TableWriter(file, SLOT, filtered)) {
+      entries.forEach((key, value) -> writer.add(Span.of(key), Span.of(value)));
+      writer.finish();
+    }
+    return file;
+  }
+
+  private static List<Map.Entry<Bytes, Bytes>> read(Scan scan) {
+    List<Map.Entry<Bytes, Bytes>> entries = new ArrayList<>();
+    try (scan) {
+      while (scan.next()) {
+        entries.add(Map.entry(scan.key().copy(), scan.value().copy()));
+      }
+    }
+    return entries;
+  }
+
+  private List<TableFile> link() {
+    return rocks.link(space.family(), _ -> true, folder, "link.");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 17, 5000, 60_000})
+  void rocksDbFindsAndScansWhatWasWritten(int count) {
+    RandomGenerator random = new SplittableRandom(count);
+    NavigableMap<Bytes, Bytes> entries = entries(random, count);
+    rocks.families().ingest(space.family(), List.of(write(entries, count != 17)));
+    try (View view = rocks.view()) {
+      assertThat(read(view.scan(space))).isEqualTo(List.copyOf(entries.entrySet()));
+      assertThat(read(view.scan(space, KeyRange.ALL, SpaceScan.Order.REVERSE)))
+          .isEqualTo(List.copyOf(entries.reversed().entrySet()));
+      entries.forEach((key, value) -> assertThat(view.get(space, key)).isEqualTo(value));
+      Stream.generate(() -> key(random))
+          .limit(1000)
+          .forEach(key -> assertThat(view.get(space, key)).isEqualTo(entries.get(key)));
+    }
+    rocks.call(db -> {
+      db.verifyChecksum();
+      return true;
+    });
+  }
+
+  @Test
+  void theFilterSparesNearlyEveryLookupOfAMissingKey() {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    for (long number = 0; number < 200_000; number += 2) {
+      entries.put(Keys.of(number), Bytes.EMPTY);
+    }
+    rocks.families().ingest(space.family(), List.of(write(entries, true)));
+    long spared =
+        rocks.call(db -> {
+          db.setPerfLevel(PerfLevel.ENABLE_COUNT);
+          db.getPerfContext().reset();
+          for (long number = 1; number < 200_000; number += 2) {
+            assertThat(rocks.get(space, Keys.of(number))).isNull();
+          }
+          return db.getPerfContext().getBloomSstMissCount();
+        });
+    assertThat(spared).isGreaterThan(97_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aScanOfFilesSeesWhatRocksDbSeesAtEachMoment(int seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    rocks.families().ingest(space.family(), List.of(write(entries(random, 20_000), true)));
+    List<View> views = new ArrayList<>(List.of(rocks.view()));
+    for (int round = 0; round < 16; round++) {
+      change(random);
+      views.add(rocks.view());
+      if (random.nextBoolean()) {
+        rocks.families().flush();
+      }
+    }
+    rocks.families().flush();
+    List<TableFile> files = link();
+    for (View view : views) {
+      Bytes from = key(random);
+      Bytes to = Collections.max(List.of(from, key(random)));
+      for (KeyRange range : List.of(KeyRange.ALL, new KeyRange(from, to))) {
+        assertThat(read(new MergeScan(folder, files, space, range, view.sequence())))
+            .isEqualTo(read(view.scan(space, range, SpaceScan.Order.FORWARD)));
+      }
+    }
+  }
+
+  /** Writes and deletes keys of the space and of its neighbours. */
+  private void change(RandomGenerator random) {
+    Writes writes = new Writes(rocks);
+    for (int i = 0; i < 3000; i++) {
+      writes.set(
+          new Space(space.family(), SLOT + random.nextInt(-1, 2)),
+          key(random),
+          random.nextInt(3) == 0 ? null : value(random));
+    }
+    writes.commit();
+  }
+
+  @Test
+  void aDeletedNeighbourHidesNothing() {
+    change(new SplittableRandom(1));
+    rocks.families().flush();
+    rocks.deleteSlots(space.family(), 0, SLOT);
+    rocks.families().flush();
+    try (View view = rocks.view()) {
+      assertThat(read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+          .isNotEmpty()
+          .isEqualTo(read(view.scan(space)));
+    }
+  }
+
+  @Test
+  void aFileThatIsCutShortIsReportedAsDamaged() throws IOException {
+    rocks
+        .families()
+        .ingest(space.family(), List.of(write(entries(new SplittableRandom(1), 1000), true)));
+    List<TableFile> files = link();
+    for (long size : List.of(20_000L, 10L)) {
+      try (var file =
+          FileChannel.open(folder.resolve(files.getFirst().name()), StandardOpenOption.WRITE)) {
+        file.truncate(size);
+      }
+      assertThatThrownBy(
+              () -> read(new MergeScan(folder, files, space, KeyRange.ALL, MergeScan.LATEST)))
+          .isInstanceOfSatisfying(
+              StoreException.class,
+              e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
+    }
+  }
+
+  @Test
+  void keysOutOfOrderAreRefused() {
+    try (TableWriter writer = new TableWriter(folder.resolve("written.sst"), SLOT, false)) {
+      writer.add(Span.of(Keys.of(200)), new Span());
+      for (Bytes key : List.of(Keys.of(200), Keys.of(100), Bytes.wrap(new byte[3]))) {
+        assertThatThrownBy(() -> writer.add(Span.of(key), new Span()))
+            .hasMessageContaining("out of order");
+      }
+    }
+  }
+}
