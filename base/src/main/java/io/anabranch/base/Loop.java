@@ -3,11 +3,20 @@ package io.anabranch.base;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
-/** One thread that owns some state: its tasks run one at a time, in the order given. */
+/** The owner of some state: its tasks run one at a time, in the order given. */
 public interface Loop extends Executor, AutoCloseable {
   /** A task that has not run yet. */
   interface Timer {
     void cancel();
+  }
+
+  /**
+   * Like {@link #execute}, for a task that is expected to take well under a millisecond. If the
+   * loop is idle the task may run at once on the calling thread, which costs less than waking
+   * another.
+   */
+  default void executeBrief(Runnable task) {
+    execute(task);
   }
 
   Timer schedule(Duration delay, Runnable task);

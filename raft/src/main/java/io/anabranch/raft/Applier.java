@@ -1,5 +1,7 @@
 package io.anabranch.raft;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.raft.RaftException.Reason;
@@ -24,7 +26,9 @@ final class Applier<R> {
   /** So many entries take a moment to apply. */
   static final int SMALL_BACKLOG = 10_000;
 
-  private record Proposal<R>(long index, CompletableFuture<R> result) {}
+  private static final int MOST_BRIEF_COMMANDS = 8;
+
+  private record Proposal<R>(long index, boolean brief, CompletableFuture<R> result) {}
 
   private record Reads(long index, List<CompletableFuture<Void>> barriers) {}
 
@@ -181,8 +185,13 @@ final class Applier<R> {
     int generation = installs;
     List<Command> commands = Collections.unmodifiableList(ready);
     // While this replica serves, every command is one of its own proposals, in the same order.
-    List<Proposal<R>> own = proposals.stream().limit(commands.size()).toList();
-    loop.execute(() -> {
+    List<Proposal<R>> own = ImmutableList.copyOf(Iterables.limit(proposals, commands.size()));
+    boolean brief =
+        own.size() == commands.size()
+            && own.size() <= MOST_BRIEF_COMMANDS
+            && Iterables.all(own, Proposal::brief);
+    Executor applying = brief ? loop::executeBrief : loop;
+    applying.execute(() -> {
       List<R> results = machine.apply(commands);
       int count = results.size();
       for (int i = 0; i < Math.min(count, own.size()); i++) {
@@ -210,8 +219,8 @@ final class Applier<R> {
     onProgress.run();
   }
 
-  void expect(long index, CompletableFuture<R> result) {
-    proposals.add(new Proposal<>(index, result));
+  void expect(long index, boolean brief, CompletableFuture<R> result) {
+    proposals.add(new Proposal<>(index, brief, result));
   }
 
   void completeWhenApplied(long index, List<CompletableFuture<Void>> barriers) {

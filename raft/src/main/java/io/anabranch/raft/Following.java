@@ -11,6 +11,12 @@ import java.util.List;
 
 /** A replica's time as the follower of one leader in one term. */
 final class Following {
+  /**
+   * No client waits for a follower to apply, so it lets this many entries gather, or a tick pass.
+   * They then share one wake-up of the state machine and one write to its store.
+   */
+  private static final int APPLY_BATCH = 16;
+
   final NodeId leader;
   private final Replica replica;
   private final RaftLog log;
@@ -38,6 +44,11 @@ final class Following {
 
   void tick() {
     silentTicks++;
+    commit();
+  }
+
+  private void commit() {
+    replica.commit(Math.min(leaderCommit, held));
   }
 
   boolean leaderIsAlive() {
@@ -64,7 +75,9 @@ final class Following {
     }
     boolean written = store(previous.index(), message.entries());
     held = Math.max(held, previous.index() + message.entries().size());
-    replica.commit(Math.min(leaderCommit, held));
+    if (Math.min(leaderCommit, held) - replica.commitIndex() >= APPLY_BATCH) {
+      commit();
+    }
     if (!written) {
       acknowledge();
     }

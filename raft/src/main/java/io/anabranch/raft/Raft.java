@@ -107,6 +107,15 @@ public final class Raft<R> implements RaftGroup<R> {
 
   @Override
   public CompletableFuture<R> propose(long term, Bytes command) {
+    return propose(term, command, false);
+  }
+
+  @Override
+  public CompletableFuture<R> proposeBrief(long term, Bytes command) {
+    return propose(term, command, true);
+  }
+
+  private CompletableFuture<R> propose(long term, Bytes command, boolean brief) {
     var result = new CompletableFuture<R>();
     if (command.length() > MAX_COMMAND_BYTES) {
       return fail(
@@ -114,7 +123,7 @@ public final class Raft<R> implements RaftGroup<R> {
     }
     List<Entry> entries = fragment(term, command);
     return asLeader(
-        term, result, leadership -> applier.expect(leadership.propose(entries), result));
+        term, result, leadership -> applier.expect(leadership.propose(entries), brief, result));
   }
 
   private List<Entry> fragment(long term, Bytes command) {

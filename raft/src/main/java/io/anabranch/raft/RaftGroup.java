@@ -1,6 +1,7 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,6 +19,12 @@ public interface RaftGroup<R> extends AutoCloseable {
    * of {@link StateMachine#apply} that applied them.
    */
   CompletableFuture<R> propose(long term, Bytes command);
+
+  /**
+   * Like {@link #propose}, for a command that is {@linkplain Loop#executeBrief brief} to apply,
+   * counting whatever its future runs.
+   */
+  CompletableFuture<R> proposeBrief(long term, Bytes command);
 
   /**
    * Completes once a majority has confirmed, after this call, that this replica leads in the term,

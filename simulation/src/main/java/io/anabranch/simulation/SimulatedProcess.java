@@ -215,14 +215,31 @@ public final class SimulatedProcess implements Scheduler {
 
   private final class SimulatedLoop implements Loop {
     private long busyUntil;
+    private int unfinished;
     private boolean closed;
 
     @Override
     public void execute(Runnable task) {
       if (!closed) {
         busyUntil = Math.max(busyUntil, soon());
-        runAt(busyUntil, task);
+        unfinished++;
+        runAt(busyUntil, () -> finish(task));
       }
+    }
+
+    @Override
+    public void executeBrief(Runnable task) {
+      if (!closed && unfinished == 0 && fiber == null && world.random().nextBoolean()) {
+        unfinished++;
+        finish(task);
+      } else {
+        execute(task);
+      }
+    }
+
+    private void finish(Runnable task) {
+      task.run();
+      unfinished--;
     }
 
     @Override

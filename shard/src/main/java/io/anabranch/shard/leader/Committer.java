@@ -57,7 +57,8 @@ final class Committer {
                       changes,
                       reply,
                       others,
-                      term.epochMillis()));
+                      term.epochMillis()),
+                  transaction.locks.size() <= SMALL_COMMIT_ROWS);
           boolean small = changes.size() <= SMALL_COMMIT_ROWS;
           List<LockKey> passedOn = small ? passOnRows(transaction, changes) : List.of();
           return applied.thenApply(position -> {

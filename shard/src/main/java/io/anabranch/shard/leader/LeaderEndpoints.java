@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -175,6 +176,18 @@ public final class LeaderEndpoints {
     serve(CutRequests.Mark.class, catalog, (leader, request) -> leader.cuts.mark(request));
   }
 
+  /**
+   * Statements work in short turns. One that continues a transaction may first have to undo or
+   * translate all that the transaction wrote.
+   */
+  private static boolean isBrief(Request<?> request) {
+    return switch (request) {
+      case StatementRequests.Autocommit _, StatementRequests.Query _ -> true;
+      case StatementRequests.Execute execute -> execute.step().token() == 0;
+      default -> false;
+    };
+  }
+
   /** No cut may fall inside a swap, so an armed shard holds nothing. */
   private static CompletableFuture<CutRequests.Held> hold(Leader leader, CutRequests.Hold request) {
     return leader
@@ -240,17 +253,16 @@ public final class LeaderEndpoints {
                 callers,
                 (_, request) -> {
                   var answer = new CompletableFuture<R>();
-                  shard
-                      .loop()
-                      .execute(() -> {
-                        Leader present = leader.get();
-                        if (present == null) {
-                          answer.completeExceptionally(
-                              new CallException.NotLeader(shard.raft().status().leader()));
-                        } else {
-                          present.serve(() -> handler.apply(present, request), answer);
-                        }
-                      });
+                  Executor loop = isBrief(request) ? shard.loop()::executeBrief : shard.loop();
+                  loop.execute(() -> {
+                    Leader present = leader.get();
+                    if (present == null) {
+                      answer.completeExceptionally(
+                          new CallException.NotLeader(shard.raft().status().leader()));
+                    } else {
+                      present.serve(() -> handler.apply(present, request), answer);
+                    }
+                  });
                   return answer;
                 }));
   }

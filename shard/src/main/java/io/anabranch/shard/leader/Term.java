@@ -24,6 +24,8 @@ public final class Term {
    */
   public static final Duration TICK = Duration.ofMillis(100);
 
+  private static final int BRIEF_COMMAND_BYTES = 2048;
+
   private final long number;
   private final LocalShard shard;
   private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
@@ -70,10 +72,21 @@ public final class Term {
 
   /** Logs a command. Commands apply in this order, and if one fails then all later ones do. */
   public CompletableFuture<Long> propose(ShardCommand command) {
+    return propose(command, false);
+  }
+
+  /**
+   * Logs a command.
+   *
+   * @param fewRows whether it and its future touch only a few rows and locks
+   */
+  CompletableFuture<Long> propose(ShardCommand command, boolean fewRows) {
     Bytes encoded = Wire.encode(ShardCommand.class, command);
     bytesInFlight += encoded.length();
     shard.proposing(encoded, command);
-    lastProposal = shard.raft().propose(number, encoded);
+    boolean brief = fewRows && encoded.length() <= BRIEF_COMMAND_BYTES;
+    lastProposal =
+        brief ? shard.raft().proposeBrief(number, encoded) : shard.raft().propose(number, encoded);
     return lastProposal.whenComplete((_, _) -> bytesInFlight -= encoded.length());
   }
 

@@ -1,0 +1,118 @@
+package io.anabranch.base;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A loop with a thread of its own, which lets a caller run a brief task while it has nothing else
+ * to do. Closing runs the tasks that are already due and drops all later ones.
+ */
+final class ThreadLoop implements Loop {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
+  private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
+  private static final Duration CLOSING_TIME = Duration.ofSeconds(10);
+
+  private final String name;
+  private final ScheduledThreadPoolExecutor executor;
+  private final BorrowedTime borrowed;
+
+  /** Held while a task runs, on any thread. It orders one task's writes before the next's reads. */
+  private final ReentrantLock turn = new ReentrantLock();
+
+  private final AtomicInteger queued = new AtomicInteger();
+
+  ThreadLoop(String name, ScheduledThreadPoolExecutor executor, BorrowedTime borrowed) {
+    this.name = name;
+    this.executor = executor;
+    this.borrowed = borrowed;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    queued.incrementAndGet();
+    executor.execute(() -> {
+      runInTurn(task);
+      queued.decrementAndGet();
+    });
+  }
+
+  @Override
+  public void executeBrief(Runnable task) {
+    long start = System.nanoTime();
+    if (queued.get() > 0 || !borrowed.allows(start) || turn.isLocked() || !turn.tryLock()) {
+      execute(task);
+      return;
+    }
+    try {
+      if (!executor.isShutdown()) {
+        runOrHalt(task);
+      }
+    } finally {
+      turn.unlock();
+    }
+    borrowed.charge(start, System.nanoTime());
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
+    var cancelled = new AtomicBoolean();
+    // A brief task may cancel a timer that is already due, and is waiting for its turn.
+    Runnable unlessCancelled =
+        () -> {
+          if (!cancelled.get()) {
+            task.run();
+          }
+        };
+    var timer =
+        executor.schedule(
+            () -> runInTurn(unlessCancelled),
+            TimeUnit.NANOSECONDS.convert(delay),
+            TimeUnit.NANOSECONDS);
+    return () -> {
+      cancelled.set(true);
+      timer.cancel(false);
+    };
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+    if (turn.isHeldByCurrentThread()) {
+      return;
+    }
+    if (Uninterruptibles.awaitTerminationUninterruptibly(executor, CLOSING_TIME)
+        && Uninterruptibles.tryLockUninterruptibly(turn, CLOSING_TIME)) {
+      turn.unlock();
+    } else {
+      LOG.warn("{} is still busy after it was closed", name);
+    }
+  }
+
+  private void runInTurn(Runnable task) {
+    turn.lock();
+    try {
+      runOrHalt(task);
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  private void runOrHalt(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable failure) {
+      try {
+        LOG.error("Stopping: a task of {} failed", name, failure);
+      } finally {
+        Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
+      }
+    }
+  }
+}
