@@ -1,12 +1,10 @@
 package io.anabranch.branching;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
 import io.anabranch.branching.branch.BranchDraft;
-import io.anabranch.branching.branch.Overlay;
+import io.anabranch.branching.branch.Quota;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
@@ -27,33 +25,26 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
-import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the branch cluster: one mirror of its production shard, and every branch. */
 public final class BranchRole implements ShardRole {
-  /** What one branch may write on one shard, so that it cannot fill the disk that all share. */
-  private static final long MAX_OWN_ROWS = 2_000_000;
-
-  private static final long MAX_OWN_BYTES = 2L << 30;
-  private static final long BYTES_BETWEEN_DISK_CHECKS = 16L << 20;
-
   /** What runs while this replica leads. */
-  record Leadership(Feeder feeder, Verifier verifier) {}
+  record Leadership(Feeder feeder, Verifier verifier, Quota quota) {}
+
+  private record Decoded(Bytes bytes, MirrorCommand command) {}
 
   private final MirrorHost host;
   private final ProductionLink production;
   private final SeedCopier copier;
   private final Handlers handlers;
-  private final Map<DatabaseId, Long> uncheckedBytes = new HashMap<>();
   private @Nullable MirrorData data;
   private @Nullable Leadership leadership;
+  private @Nullable Decoded next;
 
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
@@ -101,22 +92,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void admit(DatabaseId id, long bytes) {
-    Overlay overlay = data().started(id).overlay();
-    Store store = data().store();
-    boolean checkDisk = uncheckedBytes.merge(id, bytes, Long::sum) >= BYTES_BETWEEN_DISK_CHECKS;
-    if (overlay.count(store) >= MAX_OWN_ROWS
-        || (checkDisk
-            && overlay.trees().stream().mapToLong(store::diskBytes).sum() >= MAX_OWN_BYTES)) {
-      throw new SqlException(
-          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "this branch has written as much as it may",
-          "A branch may write %,d rows or %d GB on each shard."
-              .formatted(MAX_OWN_ROWS, MAX_OWN_BYTES >> 30),
-          "Discard its own rows with: anabranch branch reset");
-    }
-    if (checkDisk) {
-      uncheckedBytes.remove(id);
-    }
+    leadership().quota().admit(id, bytes, data().started(id).overlay(), data().store());
   }
 
   @Override
@@ -143,6 +119,10 @@ public final class BranchRole implements ShardRole {
                 branch.beginSwitch(
                     plan.change(),
                     Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor")));
+    if (leadership != null) {
+      // The switch may be anchored at a swap that the mirror has yet to read.
+      leadership.feeder().hurry();
+    }
   }
 
   @Override
@@ -158,7 +138,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public Set<TreeId> requires(Bytes bytes) {
-    MirrorCommand command = MirrorCommand.decode(bytes);
+    MirrorCommand command = decode(bytes);
     Set<TreeId> trees = machine().requires(command);
     if (command instanceof MirrorCommand.AdoptSeed(long generation) && !trees.isEmpty()) {
       copier.adoptionDue(generation);
@@ -168,11 +148,20 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void apply(Batch batch, Bytes bytes) {
-    MirrorCommand command = MirrorCommand.decode(bytes);
+    MirrorCommand command = decode(bytes);
+    next = null;
     machine().apply(batch, command);
-    if (command instanceof MirrorCommand.Drop(DatabaseId id)) {
-      uncheckedBytes.remove(id);
+    if (command instanceof MirrorCommand.Drop(DatabaseId id) && leadership != null) {
+      leadership.quota().forget(id);
     }
+  }
+
+  /** Each command is looked at twice: for what it requires, and to apply it. */
+  private MirrorCommand decode(Bytes bytes) {
+    if (next == null || !next.bytes().equals(bytes)) {
+      next = new Decoded(bytes, MirrorCommand.decode(bytes));
+    }
+    return next.command();
   }
 
   @Override
@@ -187,7 +176,7 @@ public final class BranchRole implements ShardRole {
   @Override
   public void startLeading() {
     Feeder feeder = new Feeder(host, production, copier);
-    leadership = new Leadership(feeder, new Verifier(host, production, feeder));
+    leadership = new Leadership(feeder, new Verifier(host, production, feeder), new Quota());
     feeder.start();
   }
 

@@ -159,6 +159,9 @@ final class BranchService {
                   && (entry.branch() == null
                       || host.data().applied(entry.branch()).position() >= await.position()));
         };
+    if (!reached.getAsBoolean()) {
+      leadership.get().feeder().hurry();
+    }
     return host.waiters()
         .until(reached, Duration.ofMillis(await.waitMillis()))
         .thenCompose(_ -> {

@@ -38,10 +38,6 @@ public final class Feeder {
   static final Duration IDLE_WAIT = Duration.ofSeconds(1);
   private static final Logger LOG = LoggerFactory.getLogger(Feeder.class);
 
-  /** Reading in gulps keeps production's cost flat, whatever its write rate. */
-  private static final Duration PACE = Duration.ofMillis(25);
-
-  private static final Duration RETRY = Duration.ofMillis(250);
   private static final Duration SEED_PATIENCE = Duration.ofSeconds(2);
   private static final int SPOOL_READ_BYTES = 1 << 20;
   private static final long DISK_RESERVE_BYTES = 256L << 20;
@@ -61,6 +57,7 @@ public final class Feeder {
   private final SeedCopier copier;
   private final Promoter promoter;
   private final Freshness freshness;
+  private final Pacing pacing;
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
   private volatile @Nullable String problem;
@@ -76,6 +73,7 @@ public final class Feeder {
     this.copier = copier;
     promoter = new Promoter(host, production);
     freshness = new Freshness(host.scheduler());
+    pacing = new Pacing(host.scheduler());
     seedWellAtNanos = host.scheduler().nanos();
   }
 
@@ -93,6 +91,11 @@ public final class Feeder {
     promoter.stop();
   }
 
+  /** Reads without the usual rest, because someone waits for what production has logged. */
+  public void hurry() {
+    pacing.hurry();
+  }
+
   public Freshness freshness() {
     return freshness;
   }
@@ -107,6 +110,7 @@ public final class Feeder {
    */
   public void meetProduction(Consumer<FeedRequests.Pinned> onLoop) {
     meetingsWanted.add(onLoop);
+    hurry();
   }
 
   private Done run() {
@@ -114,13 +118,14 @@ public final class Feeder {
       try {
         step();
         problem = null;
+        pacing.succeeded();
       } catch (RuntimeException e) {
         if (problem == null && !stopped) {
           LOG.warn("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
         }
         problem = String.valueOf(e.getMessage());
         readAhead = null;
-        host.scheduler().sleep(RETRY);
+        pacing.backOff();
       }
     }
     return Done.DONE;
@@ -201,8 +206,39 @@ public final class Feeder {
       }
     }
     boolean direct = !seeding && applied == received.position();
-    FeedRequests.LogPage page =
-        read(received.position() + 1, direct && meeting == null ? IDLE_WAIT : Duration.ZERO);
+    List<LogEntry> entries =
+        fetch(received, applied, direct && meeting == null ? IDLE_WAIT : Duration.ZERO);
+    if (direct) {
+      entries = applyBacklog(entries, applied);
+    }
+    spool(view, entries.subList(direct ? apply(entries) : 0, entries.size()));
+    if (!busy && readAhead == null) {
+      pacing.rest();
+    }
+  }
+
+  /**
+   * Applies pages of commits for as long as more follow, and returns the first page that is left.
+   * One page is read while another is logged and a third applied.
+   */
+  private List<LogEntry> applyBacklog(List<LogEntry> entries, long applied) {
+    CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);
+    while (readAhead != null
+        && meetingsWanted.isEmpty()
+        && entries.stream().allMatch(LogEntry::isCommit)) {
+      CompletableFuture<Void> logged = propose(new MirrorCommand.ApplyCommits(bytesOf(entries)));
+      entries = fetch(entries.getLast().tail(), applied, Duration.ZERO);
+      host.scheduler().await(previous);
+      Failpoints.reach("feed.applied");
+      previous = logged;
+    }
+    host.scheduler().await(previous);
+    return entries;
+  }
+
+  /** Returns the entries after a tail, and starts to read on if production has more. */
+  private List<LogEntry> fetch(LogTail received, long applied, Duration wait) {
+    FeedRequests.LogPage page = read(received.position() + 1, wait);
     List<LogEntry> entries = chain(received, page.entries());
     freshness.heard(page, entries, applied);
     if (page.firstHeld() > received.position() + 1) {
@@ -214,12 +250,8 @@ public final class Feeder {
           new ReadAhead(
               next,
               host.scheduler().spawn("feed-ahead", () -> production.readLog(next, Duration.ZERO)));
-      busy = true;
     }
-    spool(view, entries.subList(direct ? apply(entries) : 0, entries.size()));
-    if (!busy) {
-      host.scheduler().sleep(PACE);
-    }
+    return entries;
   }
 
   private FeedRequests.LogPage read(long from, Duration wait) {
@@ -268,13 +300,25 @@ public final class Feeder {
     return entries;
   }
 
-  /** Logs a command and waits until it is applied here. After its term, a feeder logs nothing. */
+  /** Logs a command and waits until it is applied here. */
   private void log(MirrorCommand command) {
+    host.scheduler().await(propose(command));
+  }
+
+  /** After its term, a feeder logs nothing. */
+  private CompletableFuture<Void> propose(MirrorCommand command) {
     Bytes bytes = command.encode();
-    host.awaitOnLoop(() ->
-        stopped
-            ? CompletableFuture.failedFuture(new CallException.NotLeader(null))
-            : host.shard().propose(bytes));
+    return CompletableFuture.completedFuture(bytes)
+        .thenComposeAsync(
+            _ ->
+                stopped
+                    ? CompletableFuture.failedFuture(new CallException.NotLeader(null))
+                    : host.shard().propose(bytes),
+            host.shard().loop());
+  }
+
+  private static List<Bytes> bytesOf(List<LogEntry> entries) {
+    return entries.stream().map(LogEntry::bytes).toList();
   }
 
   private void fallOff(String reason) {
@@ -291,7 +335,7 @@ public final class Feeder {
       throw new SqlException(
           SqlState.DISK_FULL, "the branch shard has no room to spool production's log");
     }
-    log(new MirrorCommand.Spool(entries.stream().map(LogEntry::bytes).toList()));
+    log(new MirrorCommand.Spool(bytesOf(entries)));
   }
 
   /** Applies entries up to the first that must wait, and returns how many that was. */

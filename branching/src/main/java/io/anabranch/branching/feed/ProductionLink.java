@@ -22,6 +22,7 @@ import java.util.List;
  */
 public final class ProductionLink {
   private static final Duration PAGE_PATIENCE = Duration.ofSeconds(4);
+  private static final Duration ANSWER_TIME = Duration.ofMillis(500);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
   private final Transport transport;
   private final Scheduler scheduler;
@@ -48,12 +49,10 @@ public final class ProductionLink {
 
   /** Reads the change log, with an oversized entry put together again. */
   public FeedRequests.LogPage readLog(long from, Duration wait) {
-    FeedRequests.LogPage page =
-        scheduler.await(
-            router.call(
-                shard,
-                new FeedRequests.ReadLog(from, 0, (int) wait.toMillis()),
-                wait.plus(PAGE_PATIENCE)));
+    FeedRequests.LogPage page = readNow(from);
+    if (page.lastPosition() < from && wait.isPositive()) {
+      page = awaitEntry(from, wait);
+    }
     if (page.bytesLeft() == 0) {
       return page;
     }
@@ -67,6 +66,27 @@ public final class ProductionLink {
       page = ask(new FeedRequests.ReadLog(from, entry.position(), 0));
     }
     return page;
+  }
+
+  private FeedRequests.LogPage readNow(long from) {
+    return scheduler.await(router.call(shard, new FeedRequests.ReadLog(from, 0, 0), PAGE_PATIENCE));
+  }
+
+  /**
+   * Goes past the router, which takes a slow answer for a lost leader and would ask the followers
+   * about it all the while that production is idle.
+   */
+  private FeedRequests.LogPage awaitEntry(long from, Duration wait) {
+    try {
+      return scheduler.await(
+          transport.call(
+              router.leader(shard),
+              shard,
+              new FeedRequests.ReadLog(from, 0, (int) wait.toMillis()),
+              wait.plus(ANSWER_TIME)));
+    } catch (CallException _) {
+      return readNow(from);
+    }
   }
 
   /**

@@ -17,30 +17,38 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Hands the change log to the mirror. It keeps nothing for a reader, so none can stall production.
  */
-record LogServer(ShardHost host, Supplier<ProductionData> data, Waiters waiters) {
+record LogServer(
+    ShardHost host, Supplier<ProductionData> data, Waiters waiters, BooleanSupplier leading) {
   static final Set<NodeKind> READERS = Set.of(NodeKind.BRANCH_SHARD);
   private static final int PAGE_BYTES = 1 << 20;
   private static final int SLICE_BYTES = 16 << 20;
 
   void register(Handlers handlers) {
-    handlers.serveAsLeader(
-        FeedRequests.ReadLog.class,
-        READERS,
-        read ->
-            waiters
-                .until(
-                    () -> data.get().position() >= read.from(),
-                    Duration.ofMillis(read.waitMillis()))
-                .thenCompose(_ -> page(read)));
+    handlers.serve(FeedRequests.ReadLog.class, READERS, this::read);
     handlers.serveAsLeader(
         FeedRequests.ReadHistory.class,
         READERS,
         read -> CompletableFuture.completedFuture(history(read)));
+  }
+
+  /**
+   * Applied entries are right whoever leads, so only "nothing new" is worth a round of heartbeats.
+   * A deposed leader soon has nothing else to say.
+   */
+  private CompletableFuture<FeedRequests.LogPage> read(FeedRequests.ReadLog read) {
+    BooleanSupplier logged = () -> data.get().position() >= read.from();
+    if (leading.getAsBoolean() && logged.getAsBoolean()) {
+      return page(read);
+    }
+    return host.confirmLeadership()
+        .thenCompose(_ -> waiters.until(logged, Duration.ofMillis(read.waitMillis())))
+        .thenCompose(_ -> page(read));
   }
 
   private FeedRequests.Changes history(FeedRequests.ReadHistory read) {

@@ -35,6 +35,8 @@ public final class ProductionRole implements ShardRole {
   private final CheckpointServer checkpoints;
   private final PinServer pins;
   private @Nullable ProductionData data;
+
+  /** Set while this replica leads. */
   private Loop.@Nullable Timer trimming;
 
   public ProductionRole(ShardHost host, Transport transport, LogRetention retention) {
@@ -42,7 +44,7 @@ public final class ProductionRole implements ShardRole {
     this.retention = retention;
     waiters = new Waiters(host.loop());
     handlers = new Handlers(host, transport);
-    new LogServer(host, this::data, waiters).register(handlers);
+    new LogServer(host, this::data, waiters, () -> trimming != null).register(handlers);
     checkpoints = new CheckpointServer(host, transport, this::data, waiters, handlers);
     pins = new PinServer(host, this::data, handlers);
   }
@@ -133,6 +135,7 @@ public final class ProductionRole implements ShardRole {
   public void stopLeading() {
     if (trimming != null) {
       trimming.cancel();
+      trimming = null;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.anabranch.net.files;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
 import java.io.IOException;
@@ -12,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a file travels: as pieces that the receiver asks for, each with a checksum. */
 final class Chunks {
-  /** Small enough that one piece holds a network thread for well under a millisecond. */
-  static final int BYTES = 256 << 10;
+  static final int BYTES = QuietDisk.PIECE_BYTES;
 
   private Chunks() {}
 

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Done;
@@ -35,7 +36,7 @@ final class FolderFetch {
   /** While one file waits for the disk, the other uses the network. */
   private static final int PARALLEL_FILES = 2;
 
-  private static final int PIECES_IN_FLIGHT = 16;
+  private static final int PIECES_IN_FLIGHT = 4;
 
   private interface DiskWork<T> {
     T run() throws IOException;
@@ -179,8 +180,7 @@ final class FolderFetch {
     while (buffer.hasRemaining()) {
       channel.write(buffer, offset + buffer.position());
     }
-    // A foreground fsync queues behind whatever is unsynced, so that is never more than a piece.
-    channel.force(false);
+    QuietDisk.sync(channel);
     return Done.DONE;
   }
 
