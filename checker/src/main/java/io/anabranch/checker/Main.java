@@ -3,8 +3,8 @@ package io.anabranch.checker;
 import com.google.common.base.Preconditions;
 import io.anabranch.checker.check.Verdict;
 import io.anabranch.checker.faults.FaultRun;
+import io.anabranch.checker.faults.Lane;
 import io.anabranch.checker.faults.Scenario;
-import io.anabranch.checker.faults.Scenarios;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
@@ -18,11 +18,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,7 +36,8 @@ public final class Main {
       Path.of(System.getProperty("anabranch.launcher", "anabranch"));
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Main()).execute(arguments));
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   @Command(name = "record", description = "Run the workload on a cluster, and write its history.")
@@ -50,21 +48,24 @@ public final class Main {
       @Option(names = "--seconds", defaultValue = "120") int seconds,
       @Option(names = "--seed", defaultValue = "1") long seed,
       @Option(
-              names = "--pause",
-              defaultValue = "10",
-              description = "A client's milliseconds between requests.")
-          int pauseMillis)
+              names = "--rate",
+              defaultValue = "0",
+              description = "More writes a second on each shard. The peak is 750.")
+          int rate,
+      @Option(names = "--large", description = "Load 330 MB of idle rows on each shard.")
+          boolean large)
       throws IOException, SQLException {
-    Instant end = Instant.now().plusSeconds(seconds);
+
     try (var history = new History(file);
         var workload =
             new Workload(
                 new Tool(LAUNCHER, folder),
                 history,
-                "check" + end.getEpochSecond(),
+                "check" + Instant.now().getEpochSecond(),
                 seed,
-                pauseMillis)) {
+                new Workload.Load(rate, large))) {
       System.out.println("recording");
+      Instant end = Instant.now().plusSeconds(seconds);
       while (Instant.now().isBefore(end) && !workload.isBroken()) {
         Patience.sleep(200);
       }
@@ -94,7 +95,7 @@ public final class Main {
           .forEach(events::add);
     }
     if (unknown) {
-      events.add(new Event.Fault("unknown", "", new Span(0, Long.MAX_VALUE), true));
+      events.add(new Event.Fault("unknown", "everything", new Span(0, Long.MAX_VALUE), true));
     }
     return report(Verdict.of(events, !ignoreStalls));
   }
@@ -111,11 +112,13 @@ public final class Main {
               description = "Begin no fault after this long.")
           int minutes,
       @Option(
-              names = "--lane",
-              defaultValue = "0",
-              description = "Which share of the seed's faults to play.")
-          int lane,
-      @Option(names = "--lanes", defaultValue = "1") int lanes,
+              names = "--lanes",
+              split = ",",
+              defaultValue = "plain",
+              description = "The kind of each of the run's clusters: plain, tls, peak or large.")
+          List<Lane.Kind> kinds,
+      @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
+          int number,
       @Option(
               names = "--only",
               defaultValue = ".*",
@@ -123,17 +126,9 @@ public final class Main {
           String only,
       @Option(names = "--ignore-stalls", description = "For a busy machine.") boolean ignoreStalls)
       throws IOException, SQLException {
-    var deck = new ArrayList<>(Scenarios.matching(only));
-    Preconditions.checkArgument(!deck.isEmpty(), "no fault matches %s", only);
-    var random = new SplittableRandom(seed);
-    var drawn = new ArrayList<Scenario>();
-    while (drawn.size() < count * lanes) {
-      Collections.shuffle(deck, random);
-      drawn.addAll(deck);
-    }
-    List<Scenario> share =
-        IntStream.range(0, count).mapToObj(i -> drawn.get(i * lanes + lane)).toList();
-    var run = new FaultRun(LAUNCHER, folder, 2 + lane % 3, seed * 1000 + lane, true);
+    var lane = new Lane(kinds, number, seed);
+    List<Scenario> share = lane.deal(only, count);
+    var run = new FaultRun(LAUNCHER, folder, lane, true);
     return report(
         Verdict.of(run.play(share, Instant.now().plusSeconds(60L * minutes)), !ignoreStalls));
   }
@@ -146,7 +141,10 @@ public final class Main {
   private static Event.Fault fault(String line) {
     String[] words = line.strip().split("\\s+", 3);
     Preconditions.checkArgument(words.length == 3, "expected START END NAME: %s", line);
-    return new Event.Fault(words[2], "", new Span(micros(words[0]), micros(words[1])), true);
+    String name = words[2];
+    boolean elsewhere =
+        name.matches(".*(branch|control|catalog).*") && !name.contains("production");
+    return new Event.Fault(name, name, new Span(micros(words[0]), micros(words[1])), !elsewhere);
   }
 
   private static long micros(String seconds) {

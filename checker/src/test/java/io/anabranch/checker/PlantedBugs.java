@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -115,10 +116,47 @@ final class PlantedBugs {
                           Outcome.FAILED,
                           new Failure("40001", "planted"),
                           List.of()));
+          case RENAMES_APPLIED ->
+              () ->
+                  changeAccount(
+                      end,
+                      1,
+                      row ->
+                          new Account(
+                              row.account(),
+                              row.version(),
+                              row.balance(),
+                              row.amount(),
+                              row.trail(),
+                              row.owner(),
+                              row.epoch(),
+                              1 - row.heads(),
+                              row.stamp()));
+          case NEW_KEY_APPLIED ->
+              () -> events.add(new Event.PrimaryKey(0, List.of("account", "region")));
+          case LEADER_LOSS_IS_BRIEF -> () -> stall("kill production leader", 1000);
+          case RESTART_IS_BRIEF -> () -> stall("restart production leader", 100);
+          case OVERLOAD_REFUSED_CLEARLY ->
+              () ->
+                  events.add(
+                      new Event.Overload(
+                          end.span(), true, 1, Set.of(new Failure("08006", "planted"))));
+          case WORK_RESUMES ->
+              () -> events.add(new Event.Resumed("build", 300_000_000, 100_000_000));
+          case REPLACED_MACHINE_STAYS_OUT ->
+              () -> events.add(new Event.Returned("production-1", true));
+          case TRAFFIC_ENCRYPTED -> () -> events.add(new Event.Overheard(1000, 1));
           case RECOVERS -> () -> events.add(new Event.Breakdown(end.span().end(), "planted"));
         };
     plant.run();
     return events;
+  }
+
+  /** Adds a fault after the end, which holds one write for so long. */
+  private void stall(String fault, int millis) {
+    var span = new Span(end.span().end(), end.span().end() + millis * 1000L);
+    events.add(new Event.Fault(fault, "production-1", span, true));
+    changeWrite(write -> with(write, span, write.outcome(), null, write.positions()));
   }
 
   private void readStale() {
@@ -218,7 +256,7 @@ final class PlantedBugs {
                 ? Stream.of(seen)
                 : Stream.empty())
         .max(Comparator.comparingLong(Account::version))
-        .orElse(new Account(account, 0, 0, 0, "", 0, 0, 0));
+        .orElse(new Account(account, 0, 0, 0, "", 0, 0, 0, 0));
   }
 
   private Read pausedBranch() {
@@ -293,7 +331,15 @@ final class PlantedBugs {
 
   private static Account with(Account row, long balance, long amount, long owner, long stamp) {
     return new Account(
-        row.account(), row.version(), balance, amount, row.trail(), owner, row.epoch(), stamp);
+        row.account(),
+        row.version(),
+        balance,
+        amount,
+        row.trail(),
+        owner,
+        row.epoch(),
+        row.heads(),
+        stamp);
   }
 
   private static Write with(

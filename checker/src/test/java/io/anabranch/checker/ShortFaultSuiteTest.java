@@ -6,6 +6,7 @@ import io.anabranch.checker.check.Findings;
 import io.anabranch.checker.check.Rule;
 import io.anabranch.checker.check.Verdict;
 import io.anabranch.checker.faults.FaultRun;
+import io.anabranch.checker.faults.Lane;
 import io.anabranch.checker.faults.Scenarios;
 import io.anabranch.checker.history.Event;
 import java.nio.file.Files;
@@ -43,7 +44,8 @@ class ShortFaultSuiteTest {
   static void playFaults() throws Exception {
     Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
     history =
-        new FaultRun(Path.of("..", "anabranch"), folder, 2, 1, false)
+        new FaultRun(
+                Path.of("..", "anabranch"), folder, new Lane(List.of(Lane.Kind.PLAIN), 0, 1), false)
             .play(
                 FAULTS.stream().map(name -> Scenarios.matching(name).getFirst()).toList(),
                 Instant.MAX);

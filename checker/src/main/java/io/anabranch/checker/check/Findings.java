@@ -17,7 +17,13 @@ public final class Findings {
 
   /** Notes a case against the rule unless it {@code holds}. The evidence is printed in order. */
   void require(boolean holds, Rule rule, Object... evidence) {
-    if (!holds && counts.merge(rule, 1, Integer::sum) <= EXAMPLES) {
+    if (!holds) {
+      note(rule, evidence);
+    }
+  }
+
+  private synchronized void note(Rule rule, Object... evidence) {
+    if (counts.merge(rule, 1, Integer::sum) <= EXAMPLES) {
       examples
           .computeIfAbsent(rule, _ -> new ArrayList<>())
           .add(Stream.of(evidence).map(Findings::describe).collect(Collectors.joining(" ")));

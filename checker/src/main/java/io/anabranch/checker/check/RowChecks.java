@@ -18,18 +18,21 @@ import java.util.Set;
 final class RowChecks {
   private final Model model;
   private final Findings findings;
-  private final List<Write> committed;
+  private final List<Commit> commits;
   private final Map<Long, Life> entries = new LinkedHashMap<>();
 
   /** The versions of its account from which, and until which, an entry exists. */
   private record Life(long account, long amount, long from, long until) {}
 
+  /** A write that took effect, with the version that it gave each of its accounts. */
+  private record Commit(Write write, Map<Long, Long> versions) {}
+
   RowChecks(Model model, Findings findings) {
     this.model = model;
     this.findings = findings;
-    committed = model.committed();
-    for (Write write : committed) {
-      write.legs().forEach(leg -> noteEntries(write, leg));
+    commits = model.committed().stream().map(this::commit).toList();
+    for (Commit commit : commits) {
+      commit.write().legs().forEach(leg -> noteEntries(commit.write(), leg));
     }
   }
 
@@ -37,39 +40,50 @@ final class RowChecks {
     for (Events.Sighting sighting : events.sightings()) {
       sighting.rows().forEach(row -> checkValues(row, sighting.source()));
     }
-    for (Read read : events.all(Read.class)) {
-      var accounts = new HashMap<Long, Row.Account>();
-      var present = new HashSet<Long>();
-      for (Row row : read.rows()) {
-        boolean once =
-            switch (row) {
-              case Row.Account account -> accounts.put(account.account(), account) == null;
-              case Row.Entry entry -> present.add(entry.write());
-              case Row.Idle _ -> true;
-            };
-        findings.require(once, Rule.NO_ROW_CHANGED, "twice:", row, read);
-      }
-      findings.require(
-          accounts.size() == (read.extent() == Extent.POINT ? 1 : model.accounts()),
-          Rule.NO_ROW_CHANGED,
-          accounts.size(),
-          "accounts in",
-          read);
-      findings.require(
-          read.extent() == Extent.POINT
-              || read.rows().stream().anyMatch(Row.Idle.class::isInstance),
-          Rule.NO_ROW_CHANGED,
-          "no idle accounts in",
-          read);
-      accounts.values().removeIf(row -> row.owner() != 0);
-      accounts.values().forEach(row -> checkVersion(row, read));
-      if (read.extent() == Extent.SCAN) {
-        checkEntriesInFlux(read, present);
-      }
-      if (read.extent() == Extent.CUT) {
-        checkCut(read, accounts, present);
-      }
+    events.all(Read.class).parallelStream().forEach(this::checkRead);
+  }
+
+  private void checkRead(Read read) {
+    var accounts = new HashMap<Long, Row.Account>();
+    var present = new HashSet<Long>();
+    for (Row row : read.rows()) {
+      boolean once =
+          switch (row) {
+            case Row.Account account -> accounts.put(account.account(), account) == null;
+            case Row.Entry entry -> present.add(entry.write());
+            case Row.Idle _ -> true;
+          };
+      findings.require(once, Rule.NO_ROW_CHANGED, "twice:", row, read);
     }
+    findings.require(
+        accounts.size() == (read.extent() == Extent.POINT ? 1 : model.accounts()),
+        Rule.NO_ROW_CHANGED,
+        accounts.size(),
+        "accounts in",
+        read);
+    findings.require(
+        read.extent() == Extent.POINT || read.rows().stream().anyMatch(Row.Idle.class::isInstance),
+        Rule.NO_ROW_CHANGED,
+        "no idle accounts in",
+        read);
+    accounts.values().removeIf(row -> row.owner() != 0);
+    accounts.values().forEach(row -> checkVersion(row, read));
+    if (read.extent() == Extent.SCAN) {
+      checkEntriesInFlux(read, present);
+    }
+    if (read.extent() == Extent.CUT) {
+      checkCut(read, accounts, present);
+    }
+  }
+
+  private Commit commit(Write write) {
+    var versions = new HashMap<Long, Long>();
+    write
+        .legs()
+        .forEach(leg ->
+            versions.compute(
+                leg.account(), (account, _) -> model.timeline(account).versionOf(write)));
+    return new Commit(write, Map.copyOf(versions));
   }
 
   private void noteEntries(Write write, Leg leg) {
@@ -157,12 +171,13 @@ final class RowChecks {
 
   private void checkWritesInCut(Read read, Map<Long, Row.Account> accounts) {
     var firstMissing = new HashMap<Integer, Write>();
-    for (Write write : committed) {
+    for (Commit commit : commits) {
+      Write write = commit.write();
       boolean inside = false;
       boolean outside = false;
       for (Leg leg : write.legs()) {
         if (accounts.get(leg.account()) instanceof Row.Account row
-            && model.timeline(leg.account()).versionOf(write) instanceof Long version) {
+            && commit.versions().get(leg.account()) instanceof Long version) {
           inside |= version <= row.version();
           outside |= version > row.version();
         }

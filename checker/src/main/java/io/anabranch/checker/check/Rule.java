@@ -26,6 +26,9 @@ public enum Rule {
   NO_BRANCH_WRITE_LOST,
   /** Generated and rewritten values are right, and production's rows obey its constraint. */
   ROWS_TRANSLATED,
+  /** A column goes by the name that the row's schema gives it. */
+  RENAMES_APPLIED,
+  NEW_KEY_APPLIED,
   /** A schema shows only once its swap is allowed, never if cancelled, and always once merged. */
   MERGE_WHOLE_OR_ABSENT,
   NEVER_OLD_AFTER_NEW,
@@ -34,9 +37,20 @@ public enum Rule {
   VERIFY_FINDS_NOTHING,
   /** Without a fault in production, no statement of a write takes over 300 ms. */
   NO_WRITE_BLOCKED,
+  /** Losing a production leader holds no statement of a write for a second. */
+  LEADER_LOSS_IS_BRIEF,
+  /** A clean restart of a production replica holds no statement of a write for 100 ms. */
+  RESTART_IS_BRIEF,
   ONLY_ALLOWED_ERRORS,
   /** Outside a transaction, a client sees delay and no error. */
   FAILOVER_GIVES_NO_ERROR,
+  /** Overload is served slowly or refused as a limit, and past a limit it is refused. */
+  OVERLOAD_REFUSED_CLEARLY,
+  /** After a crash late in a long copy, most of the finished files are used and not made again. */
+  WORK_RESUMES,
+  REPLACED_MACHINE_STAYS_OUT,
+  /** Off loopback, no row can be read from the packets between nodes. */
+  TRAFFIC_ENCRYPTED,
   /** No node dies by itself, and all work goes on after a fault without an operator. */
   RECOVERS
 }

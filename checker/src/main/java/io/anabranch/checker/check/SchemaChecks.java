@@ -8,14 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Checks which generation of the schema each row was in, and computes its translation anew. */
 final class SchemaChecks {
   private final Findings findings;
-  private final Map<Integer, Integer> epochs = new HashMap<>();
+  private final Map<Integer, Event.Generation> generations = new HashMap<>();
   private final Map<Integer, Long> allowedFrom = new HashMap<>(Map.of(0, 0L));
   private final NavigableMap<Long, Integer> mergedBy = new TreeMap<>(Map.of(0L, 0));
   private final Map<Integer, Integer> newestByConnection = new HashMap<>();
@@ -25,7 +25,18 @@ final class SchemaChecks {
     this.findings = findings;
     events
         .all(Event.Generation.class)
-        .forEach(generation -> epochs.put(generation.number(), generation.epoch()));
+        .forEach(generation -> generations.put(generation.number(), generation));
+    for (Event.PrimaryKey key : events.all(Event.PrimaryKey.class)) {
+      findings.require(
+          holds(
+              key.generation(),
+              schema ->
+                  key.columns()
+                      .equals(
+                          schema.rekeyed() ? List.of("account", "region") : List.of("account"))),
+          Rule.NEW_KEY_APPLIED,
+          key);
+    }
     events
         .all(Event.SwapAllowed.class)
         .forEach(swap -> allowedFrom.put(swap.generation(), swap.time()));
@@ -52,7 +63,7 @@ final class SchemaChecks {
           sighting.source());
       if (row instanceof Row.Idle idle) {
         findings.require(
-            Objects.equals(epochs.get(generation), idle.epoch()),
+            holds(generation, schema -> schema.epoch() == idle.epoch()),
             Rule.ROWS_TRANSLATED,
             "a wrong epoch:",
             row,
@@ -60,7 +71,12 @@ final class SchemaChecks {
       }
       if (row instanceof Row.Account account) {
         findings.require(
-            Objects.equals(epochs.get(generation), account.epoch()),
+            holds(generation, schema -> account.heads() == (schema.renamed() ? 1 : 0)),
+            Rule.RENAMES_APPLIED,
+            row,
+            sighting.source());
+        findings.require(
+            holds(generation, schema -> schema.epoch() == account.epoch()),
             Rule.ROWS_TRANSLATED,
             "a wrong epoch:",
             row,
@@ -84,6 +100,11 @@ final class SchemaChecks {
         Rule.MERGE_WHOLE_OR_ABSENT,
         "one statement saw two schemas:",
         sighting.source());
+  }
+
+  private boolean holds(int generation, Predicate<Event.Generation> test) {
+    Event.Generation schema = generations.get(generation);
+    return schema != null && test.test(schema);
   }
 
   private void checkProduction(Row row, Events.Sighting sighting) {

@@ -6,6 +6,7 @@ import io.anabranch.checker.history.Event.Fault;
 import io.anabranch.checker.history.Event.Write;
 import io.anabranch.checker.history.Span;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,11 @@ import java.util.Set;
 /** Checks errors, stalls and recovery: what a fault may cost, and what nothing else may. */
 final class ServiceChecks {
   static final int LONGEST_BLOCK_MILLIS = 300;
+  private static final String LEADER_LOSS =
+      "(kill|pause|isolate|power loss on|replace) production leader";
+  private static final int LEADER_LOSS_MILLIS = 1000;
+  private static final String PLANNED_RESTART = "restart production (leader|follower).*";
+  private static final int PLANNED_RESTART_MILLIS = 100;
   private static final int DIFFERENCE_FOUND = 4;
 
   /**
@@ -132,6 +138,31 @@ final class ServiceChecks {
     }
   }
 
+  /** Checks the two faults whose cost is promised. */
+  void checkPauses() {
+    for (Fault fault : faults) {
+      if (fault.kind().matches(LEADER_LOSS)) {
+        Span longest = longestWrite(fault);
+        findings.require(
+            longest.millis() < LEADER_LOSS_MILLIS, Rule.LEADER_LOSS_IS_BRIEF, longest, "in", fault);
+      }
+      if (fault.kind().matches(PLANNED_RESTART)) {
+        Span longest = longestWrite(fault);
+        findings.require(
+            longest.millis() < PLANNED_RESTART_MILLIS, Rule.RESTART_IS_BRIEF, longest, "in", fault);
+      }
+    }
+  }
+
+  /** Returns the slowest statement of a write that met the fault. */
+  Span longestWrite(Fault fault) {
+    return events.all(Write.class).stream()
+        .map(Write::slowest)
+        .filter(fault.span()::overlaps)
+        .max(Comparator.comparingLong(Span::millis))
+        .orElse(new Span(0, 0));
+  }
+
   /** Returns the writes whose slowest statement met no fault in production. */
   List<Write> calmWrites() {
     return events.all(Write.class).stream()
@@ -165,8 +196,7 @@ final class ServiceChecks {
         || failure.sqlState().startsWith("53")
         || faults.stream()
             .anyMatch(fault ->
-                fault.span().overlaps(span)
-                    && (fault.target().isEmpty() || fault.target().contains("gateway")));
+                fault.span().overlaps(span) && fault.target().matches(".*(gateway|everything).*"));
   }
 
   private boolean duringSwap(Span span) {

@@ -3,10 +3,11 @@ package io.anabranch.checker.check;
 import com.google.common.math.Quantiles;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Event.Write;
-import io.anabranch.checker.history.Span;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,12 +23,14 @@ public record Verdict(Findings findings, String summary) {
     PositionChecks.check(events, model, findings);
     OwnWriteChecks.check(events, findings);
     events.sightings().forEach(new SchemaChecks(events, findings)::check);
+    AftermathChecks.check(events, findings);
     var service = new ServiceChecks(events, findings);
     service.checkErrors();
     if (checkStalls) {
       service.checkStalls();
+      service.checkPauses();
     }
-    return new Verdict(findings, counts(events, service) + pauses(events));
+    return new Verdict(findings, counts(events, service) + pauses(events, service));
   }
 
   public boolean passed() {
@@ -46,6 +49,7 @@ public record Verdict(Findings findings, String summary) {
     return String.join(
         "\n",
         "writes: " + tally(writes.stream().map(Write::outcome)),
+        "writes a second on each shard: " + rate(events),
         "write errors: "
             + tally(
                 writes.stream()
@@ -75,22 +79,37 @@ public record Verdict(Findings findings, String summary) {
                 events.all(Event.Hiccup.class).stream()
                     .map(hiccup -> hiccup.span().millis())
                     .toList()),
+        "overloads, resumed copies, returned machines, overheard packets: "
+            + Stream.of(
+                    Event.Overload.class,
+                    Event.Resumed.class,
+                    Event.Returned.class,
+                    Event.Overheard.class)
+                .map(kind -> events.all(kind).size())
+                .toList(),
+        "merges with a new primary key: " + events.all(Event.PrimaryKey.class).size(),
         "faults: " + events.all(Event.Fault.class).size() + "\n");
   }
 
-  private static String pauses(Events events) {
-    List<Write> writes = events.all(Write.class);
+  /** Returns the median over the run's seconds, which faults hardly move. */
+  private static long rate(Events events) {
+    Map<Long, Long> bySecond =
+        events.acknowledged().stream()
+            .collect(
+                Collectors.groupingBy(
+                    write -> write.span().end() / 1_000_000, Collectors.counting()));
+    int shards = Set.copyOf(events.all(Event.Setup.class).getFirst().shards()).size();
+    return bySecond.isEmpty()
+        ? 0
+        : Math.round(Quantiles.median().compute(bySecond.values()) / shards);
+  }
+
+  private static String pauses(Events events, ServiceChecks service) {
     var longest = new TreeMap<String, List<Long>>();
     for (Event.Fault fault : events.all(Event.Fault.class)) {
       longest
           .computeIfAbsent(fault.kind(), _ -> new ArrayList<>())
-          .add(
-              writes.stream()
-                  .map(Write::slowest)
-                  .filter(fault.span()::overlaps)
-                  .mapToLong(Span::millis)
-                  .max()
-                  .orElse(0));
+          .add(service.longestWrite(fault).millis());
     }
     return longest.entrySet().stream()
         .map(kind -> "  " + kind.getKey() + ": longest write " + kind.getValue() + " ms\n")

@@ -1,27 +1,21 @@
 package io.anabranch.checker.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.workload.Patience;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -37,30 +31,31 @@ final class Cluster implements AutoCloseable {
   /** Below the ports that Linux hands to outgoing connections, and apart from other tests'. */
   private static final int FIRST_LOOPBACK_PORT = 20_100;
 
-  private static final JsonMapper JSON = new JsonMapper();
   private final Path folder;
-  private final int shards;
+  private final Lane lane;
   private final Path launcher;
   private final History history;
   private final @Nullable Network network;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
-  private final Map<String, URI> monitors = new LinkedHashMap<>();
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Map<String, Integer> monitorPorts = new HashMap<>();
+  private final Map<String, String> namespaces = new HashMap<>();
+  private final Monitors monitors;
+  private final List<Machine> replaced = new ArrayList<>();
   private final StringBuilder file = new StringBuilder();
   private int nextPort = FIRST_LOOPBACK_PORT;
 
   /** With a network, each node also gets a file system of its own. */
-  Cluster(Path folder, int shards, Path launcher, History history, @Nullable Network network)
+  Cluster(Path folder, Lane lane, Path launcher, History history, @Nullable Network network)
       throws IOException {
     this.folder = folder;
-    this.shards = shards;
+    this.lane = lane;
     this.launcher = launcher.toAbsolutePath();
     this.history = history;
     this.network = network;
     Files.createDirectories(folder.resolve("logs"));
     file.append(
-        "version = 1\nshards = %d\nlog_retention = '%d'\n".formatted(shards, RETENTION_BYTES));
+        "version = 1\nshards = %d\nlog_retention = '%d'\n"
+            .formatted(lane.shards(), RETENTION_BYTES));
     for (Side side : Side.values()) {
       for (int number = 1; number <= REPLICAS; number++) {
         add(side + "-" + number, side, side == Side.CONTROL ? "catalog" : "shard");
@@ -71,11 +66,12 @@ final class Cluster implements AutoCloseable {
     }
     Programs.run(
         launcher, "config", "credentials", Files.writeString(folder.resolve("cluster.toml"), file));
+    monitors = new Monitors(folder.resolve("credentials"), lane.kind() == Lane.Kind.TLS);
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   int shards() {
-    return shards;
+    return lane.shards();
   }
 
   Network network() {
@@ -98,7 +94,7 @@ final class Cluster implements AutoCloseable {
 
   /** Finds a node in the role. A follower is one that leads as little as possible. */
   Machine find(Role role, RandomGenerator random) {
-    int shard = role.side() == Side.CONTROL ? 0 : random.nextInt(shards);
+    int shard = role.side() == Side.CONTROL ? 0 : random.nextInt(shards());
     Predicate<JsonNode> leads = node -> led(node).contains(shard);
     return role.part() == Role.Part.GATEWAY
         ? machine(role.side() + "-gateway")
@@ -132,9 +128,43 @@ final class Cluster implements AutoCloseable {
     all().forEach(machine -> machine.mayDie(false));
   }
 
+  /**
+   * Gives a dead node's place to an empty machine at a new address, with the one command. Returns
+   * the old machine, which still has its disk, its cluster file and its credentials.
+   */
+  Machine replace(Machine dead) throws IOException {
+    String id = dead.toString();
+    Path settings = folder.resolve("replaced-" + replaced.size());
+    Path config = folder.resolve("cluster.toml");
+    Files.createDirectories(settings.resolve("logs"));
+    Programs.run("cp", "-a", folder.resolve("credentials"), settings);
+    Path oldData = folder.resolve("disks").resolve("replaced");
+    Programs.run("rm", "-rf", oldData);
+    Programs.run("mv", dead.disk().data(), oldData);
+    Files.writeString(
+        settings.resolve("cluster.toml"),
+        Files.readString(config).replace(dead.disk().data().toString(), oldData.toString()));
+    Machine old =
+        dead.movedTo(
+            dead.host(),
+            command(id, dead.side(), Objects.requireNonNull(namespaces.get(id)), settings));
+    String namespace = id + "." + replaced.size();
+    replaced.add(old);
+    String host = network().attach(namespace);
+    Programs.run(launcher, "config", "replace", config, id, "--host", host);
+    machines.put(id, dead.movedTo(host, command(id, dead.side(), namespace, folder)));
+    return old;
+  }
+
+  /** Asks a machine whether it has caught up. */
+  boolean isUp(Machine machine) {
+    return status(machine).get("up").asBoolean();
+  }
+
   @Override
   public void close() {
     all().forEach(Machine::retire);
+    replaced.forEach(Machine::retire);
   }
 
   private Machine machine(String id) {
@@ -142,26 +172,11 @@ final class Cluster implements AutoCloseable {
   }
 
   private List<JsonNode> status() {
-    return monitors.entrySet().stream()
-        .map(monitor -> status(monitor.getKey(), monitor.getValue()))
-        .toList();
+    return all().stream().map(this::status).toList();
   }
 
-  /** Asks a node's monitor port, which costs far less than starting the command line. */
-  private JsonNode status(String id, URI monitor) {
-    try {
-      var request =
-          HttpRequest.newBuilder(monitor)
-              .timeout(Duration.ofSeconds(5))
-              .header(
-                  "Authorization",
-                  "Bearer " + Files.readString(folder.resolve("credentials/monitor.token")).strip())
-              .build();
-      return JSON.readTree(
-          http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body());
-    } catch (IOException | CompletionException e) {
-      return JSON.createObjectNode().put("id", id).put("up", false).put("problem", e.toString());
-    }
+  private JsonNode status(Machine machine) {
+    return monitors.status(machine, Objects.requireNonNull(monitorPorts.get(machine.toString())));
   }
 
   private static List<Integer> led(JsonNode node) {
@@ -174,16 +189,15 @@ final class Cluster implements AutoCloseable {
 
   private void add(String id, Side side, String role) throws IOException {
     var disk = new Disk(folder.resolve("disks").resolve(id));
-    var words = new ArrayList<String>();
+
     String host = "127.0.0.1";
     if (network != null) {
-      host = network.attach(id, machines.size() + 1);
-      words.addAll(List.of("ip", "netns", "exec", id));
+      host = network.attach(id);
       disk.format();
     }
     int port = network != null ? NODE_PORT : freePort();
     int monitorPort = freePort();
-    monitors.put(id, URI.create("http://" + host + ":" + monitorPort + "/status"));
+    monitorPorts.put(id, monitorPort);
     file.append(
         "\n[[node]]\nid = '%s'\nrole = '%s'\nzone = '%s'\nhost = '%s'\nport = %d\nmonitor_port = %d\nmemory = '768MB'\ndata_dir = '%s'\n"
             .formatted(id, role, id, host, port, monitorPort, disk.data()));
@@ -193,12 +207,27 @@ final class Cluster implements AutoCloseable {
     if (!role.equals("shard")) {
       file.append("client_port = " + freePort() + "\n");
     }
+    machines.put(
+        id, new Machine(id, side, host, port, disk, command(id, side, id, folder), history));
+  }
+
+  /** Returns what starts a node, with the cluster file and the credentials in {@code settings}. */
+  private ProcessBuilder command(String id, Side side, String namespace, Path settings)
+      throws IOException {
+    var words =
+        new ArrayList<String>(
+            network == null ? List.of() : List.of("ip", "netns", "exec", namespace));
+    namespaces.put(id, namespace);
+    if (side != Side.PRODUCTION) {
+      // They would have machines of their own, where they could take no time from production.
+      words.addAll(List.of("nice", "-n", "5"));
+    }
     words.addAll(
         List.of(
             launcher.toString(),
             "node",
             "--config",
-            folder.resolve("cluster.toml").toString(),
+            settings.resolve("cluster.toml").toString(),
             "--id",
             id));
     var command =
@@ -206,15 +235,14 @@ final class Cluster implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(
                 ProcessBuilder.Redirect.appendTo(
-                    folder.resolve("logs").resolve(id + ".log").toFile()));
+                    settings.resolve("logs").resolve(id + ".log").toFile()));
     command
         .environment()
         .put("ANABRANCH_FAILPOINTS", Files.createDirectories(failpoints(side)).toString());
-    // Nodes restart so often that the optimizing compiler would take most of the machine.
-    command
-        .environment()
-        .put("ANABRANCH_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4");
-    machines.put(id, new Machine(id, side, host, port, disk, command, history));
+    // Nodes restart so often that only the peak is worth the optimizing compiler.
+    String compiler = lane.kind() == Lane.Kind.PEAK ? "" : " -XX:TieredStopAtLevel=1";
+    command.environment().put("ANABRANCH_JAVA_OPTIONS", "-XX:ActiveProcessorCount=4" + compiler);
+    return command;
   }
 
   private int freePort() throws IOException {

@@ -5,12 +5,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** A node's data folder, and what can befall it. The node must not be running, unless noted. */
 final class Disk {
+  private static final String SIZE = "4G";
+
   private final Path root;
   private final Path image;
   private final Path copy;
@@ -37,7 +43,7 @@ final class Disk {
         "-E",
         "lazy_itable_init=1,lazy_journal_init=1",
         image,
-        "2G");
+        SIZE);
     mount();
   }
 
@@ -57,7 +63,7 @@ final class Disk {
   void fill() throws IOException {
     Preconditions.checkState(Files.exists(image), "only a disk of its own may be filled");
     // Asking for the whole disk fails, and keeps what it got.
-    Programs.start(new ProcessBuilder("fallocate", "-l", "2G", root.resolve("ballast").toString()))
+    Programs.start(new ProcessBuilder("fallocate", "-l", SIZE, root.resolve("ballast").toString()))
         .onExit()
         .join();
     Preconditions.checkState(
@@ -81,6 +87,21 @@ final class Disk {
     erase();
     Programs.run("mv", copy, data());
     Programs.run("sync", "-f", data());
+  }
+
+  /** A table file, which stays the same when it is linked or moved. */
+  record TableFile(Object identity, FileTime written, long bytes) {}
+
+  /** Lists the table files. The node must be paused. */
+  Set<TableFile> tableFiles() throws IOException {
+    var found = new HashSet<TableFile>();
+    try (Stream<Path> files = Files.walk(data())) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
+        var about = Files.readAttributes(file, BasicFileAttributes.class);
+        found.add(new TableFile(about.fileKey(), about.lastModifiedTime(), about.size()));
+      }
+    }
+    return found;
   }
 
   /** Flips a bit in the written part of each file whose path matches, and returns how many. */

@@ -1,17 +1,36 @@
 package io.anabranch.checker.faults;
 
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Span;
 import io.anabranch.checker.workload.Session;
 import java.net.URI;
 import java.sql.SQLException;
-import java.time.Duration;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Wide writes to a table of their own, which no check reads. */
-record ExtraLoad(URI url) {
+/** Wide writes to a table of their own, which no check reads. Each instance makes one flood. */
+final class ExtraLoad {
   private static final int ROW_BYTES = 16_000;
-  private static final int CONNECTIONS = 300;
+  private static final int FLOOD_MILLIS = 5000;
+  private static final int HOARD_MILLIS = 60_000;
+
+  private final URI url;
+  private final long start = Span.now();
+  private final AtomicLong served = new AtomicLong();
+  private final Set<Event.Failure> refusals = ConcurrentHashMap.newKeySet();
+
+  /** What one connection does, until its first error. */
+  private interface Writer {
+    void write(Session session, int number) throws SQLException;
+  }
+
+  ExtraLoad(URI url) {
+    this.url = url;
+  }
 
   void createTable() throws SQLException {
     try (var session = new Session(url)) {
@@ -21,32 +40,87 @@ record ExtraLoad(URI url) {
 
   /** Adds about this much to the change log, or gives up at the first error. */
   void write(long bytes) {
-    write(0, 64, bytes / ROW_BYTES, Long.MAX_VALUE);
+    flood(
+        1,
+        false,
+        (session, _) -> {
+          for (int row = 0; row < bytes / ROW_BYTES; row++) {
+            put(session, row % 64, ROW_BYTES);
+          }
+        });
   }
 
-  /** Writes from many connections at once, as fast as they are let. */
-  void overload(Duration length) {
-    long end = System.nanoTime() + length.toNanos();
+  Event.Overload manyWriters() {
+    return flood(
+        300,
+        false,
+        (session, number) -> {
+          while (Span.since(start).millis() < FLOOD_MILLIS) {
+            put(session, number, ROW_BYTES);
+          }
+        });
+  }
+
+  /**
+   * Sends more than a node's heap at once. It queues for a few keys, which keeps the table small.
+   */
+  Event.Overload hugeRows() {
+    return flood(
+        100,
+        false,
+        (session, number) -> {
+          while (Span.since(start).millis() < FLOOD_MILLIS) {
+            put(session, number % 4, 4 << 20);
+          }
+        });
+  }
+
+  /** Writes and never commits, until one of the transactions is refused. */
+  Event.Overload openTransactions() {
+    int connections = 40;
+    return flood(
+        connections,
+        true,
+        (session, number) -> {
+          session.begin();
+          for (int key = 1000 + number;
+              !limitReached() && Span.since(start).millis() < HOARD_MILLIS;
+              key += connections) {
+            put(session, key, 256 << 10);
+          }
+        });
+  }
+
+  private boolean limitReached() {
+    return refusals.stream().anyMatch(refusal -> !refusal.sqlState().equals("40001"));
+  }
+
+  private Event.Overload flood(int connections, boolean pastLimit, Writer writer) {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      IntStream.range(0, CONNECTIONS)
-          .forEach(first -> threads.execute(() -> write(first, 1, Long.MAX_VALUE, end)));
+      IntStream.range(0, connections).forEach(number -> threads.execute(() -> run(writer, number)));
+    }
+    var overload =
+        new Event.Overload(Span.since(start), pastLimit, served.get(), Set.copyOf(refusals));
+    System.out.println("  " + overload);
+    return overload;
+  }
+
+  private void run(Writer writer, int number) {
+    var session = new Session(url);
+    try (session) {
+      writer.write(session, number);
+    } catch (SQLException refused) {
+      refusals.add(session.recover(refused));
     }
   }
 
-  private void write(int firstKey, int keys, long rows, long endNanos) {
-    var random = new SplittableRandom(firstKey);
-    var padding = new byte[ROW_BYTES];
-    try (var session = new Session(url)) {
-      for (long row = 0; row < rows && System.nanoTime() < endNanos; row++) {
-        random.nextBytes(padding);
-        session.execute(
-            "INSERT INTO filler VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET padding = excluded.padding",
-            firstKey + (int) (row % keys),
-            padding);
-      }
-    } catch (SQLException refused) {
-      System.out.println(
-          "  extra load ended with " + refused.getSQLState() + " " + refused.getMessage());
-    }
+  private void put(Session session, int key, int bytes) throws SQLException {
+    var padding = new byte[bytes];
+    new SplittableRandom(served.get() + key).nextBytes(padding);
+    session.execute(
+        "INSERT INTO filler VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET padding = excluded.padding",
+        key,
+        padding);
+    served.incrementAndGet();
   }
 }

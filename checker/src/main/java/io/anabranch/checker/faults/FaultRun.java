@@ -20,11 +20,9 @@ import java.util.SplittableRandom;
  *
  * @param isolated whether each node gets its own network and file system, which needs root
  */
-public record FaultRun(Path launcher, Path folder, int shards, long seed, boolean isolated) {
+public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated) {
   /** After all nodes are up, the time for clients and nodes to connect again. */
   private static final int SETTLE_MILLIS = 2000;
-
-  private static final int CLIENT_PAUSE_MILLIS = 20;
 
   /**
    * Returns the history, which is also left in the folder with the nodes' logs. No fault begins
@@ -38,20 +36,25 @@ public record FaultRun(Path launcher, Path folder, int shards, long seed, boolea
         var cluster =
             new Cluster(
                 folder.toAbsolutePath(),
-                shards,
+                lane,
                 launcher,
                 history,
-                isolated ? new Network() : null)) {
+                isolated ? new Network(lane.kind() == Lane.Kind.TLS) : null)) {
       cluster.recover();
       new ExtraLoad(new Commands(tool, history).url(Event.PRODUCTION)).createTable();
       try (var workload =
-          new Workload(new Tool(launcher, folder), history, "check", seed, CLIENT_PAUSE_MILLIS)) {
-        var random = new SplittableRandom(seed);
+          new Workload(
+              new Tool(launcher, folder), history, "check", lane.ownSeed(), lane.kind().load())) {
+        if (lane.kind() == Lane.Kind.TLS) {
+          List<Machine> replicas = cluster.replicas(Side.PRODUCTION);
+          history.add(cluster.network().overhear(replicas.get(0), replicas.get(1)));
+        }
+        var random = new SplittableRandom(lane.ownSeed());
         for (Scenario scenario : scenarios) {
           Patience.sleep(random.nextInt(2000));
           if (Instant.now().isAfter(lastStart)
               || workload.isBroken()
-              || !play(scenario, new Stage(cluster, workload, random.split()), history)) {
+              || !play(scenario, new Stage(cluster, workload, history, random.split()), history)) {
             break;
           }
         }

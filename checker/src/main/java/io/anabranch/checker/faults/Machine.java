@@ -62,6 +62,11 @@ final class Machine {
     return id.endsWith("gateway");
   }
 
+  /** Returns the same node as a machine of its own, which another command starts. */
+  Machine movedTo(String newHost, ProcessBuilder newCommand) {
+    return new Machine(id, side, newHost, port, disk, newCommand, history);
+  }
+
   /** Says whether a fault explains an exit. Any other exit is a breakdown. */
   void mayDie(boolean allowed) {
     mayDie = allowed;

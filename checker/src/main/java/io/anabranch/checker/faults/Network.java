@@ -1,25 +1,36 @@
 package io.anabranch.checker.faults;
 
+import io.anabranch.checker.history.Event;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Gives each node a network namespace, with this process's own as the router between them, which
- * can then drop packets silently. Clients are on the router. The addresses are loopback ones,
- * routed between the namespaces, because a TLS handshake for every command would take most of the
- * machine.
+ * can then drop packets silently. Clients are on the router. Nothing leads out of these namespaces.
+ * The addresses decide whether nodes use TLS: loopback ones, routed between the namespaces, spare
+ * every command its handshake.
  */
 final class Network {
+  /** Four ids in the trail of an account. */
+  private static final Pattern TRAIL = Pattern.compile("[0-9]{32}");
+
+  private final String prefix;
+
   /** Stands for the clients, the command line and every node. */
-  private static final String EVERYONE = "127.20.0.0/16";
+  private final String everyone;
 
   private final List<List<String>> rules = new ArrayList<>();
+  private int attached;
 
-  Network() throws IOException {
+  Network(boolean tls) throws IOException {
+    prefix = tls ? "10.20." : "127.20.";
+    everyone = prefix + "0.0/16";
     if (!Files.readString(Path.of("/proc/net/route")).lines().skip(1).toList().isEmpty()) {
       throw new IllegalStateException(
           "run in new network and mount namespaces, as scripts/faults does");
@@ -29,9 +40,10 @@ final class Network {
     Programs.run("mount", "--mkdir", "-t", "tmpfs", "none", "/run/netns");
   }
 
-  /** Makes the namespace of a node, and returns the node's address. */
-  String attach(String id, int number) {
-    String subnet = "127.20." + number + ".";
+  /** Makes the namespace of a machine, and returns the machine's address. */
+  String attach(String id) {
+    int number = ++attached;
+    String subnet = prefix + number + ".";
     String cable = "node" + number;
     Programs.run("ip", "netns", "add", id);
     routeLoopback(List.of("ip", "netns", "exec", id));
@@ -53,11 +65,11 @@ final class Network {
 
   /** Loses what the machine sends to other nodes. */
   void mute(Machine machine) {
-    drop("from", machine.host(), "to", EVERYONE);
+    drop("from", machine.host(), "to", everyone);
   }
 
   void deafen(Machine machine) {
-    drop("from", EVERYONE, "to", machine.host());
+    drop("from", everyone, "to", machine.host());
   }
 
   void separate(Machine one, Machine other) {
@@ -72,6 +84,31 @@ final class Network {
 
   void blockOutgoing(Machine machine) {
     drop("from", machine.host(), "ipproto", "tcp", "dport", "" + machine.port());
+  }
+
+  /** Listens for a moment to what the machine and another send each other. */
+  Event.Overheard overhear(Machine one, Machine other) throws IOException {
+    Process listener =
+        new ProcessBuilder(
+                "timeout",
+                "3",
+                "tcpdump",
+                "-i",
+                "any",
+                "-n",
+                "-A",
+                "-l",
+                "host",
+                one.host(),
+                "and",
+                "host",
+                other.host())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    List<String> lines = listener.inputReader(StandardCharsets.ISO_8859_1).lines().toList();
+    return new Event.Overheard(
+        lines.stream().filter(line -> line.contains(one.host())).count(),
+        lines.stream().filter(TRAIL.asPredicate()).count());
   }
 
   void heal() {

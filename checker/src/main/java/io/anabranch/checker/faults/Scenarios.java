@@ -1,9 +1,9 @@
 package io.anabranch.checker.faults;
 
+import io.anabranch.checker.history.Event;
 import io.anabranch.checker.workload.Cycles.Course;
 import io.anabranch.checker.workload.Patience;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +18,8 @@ public final class Scenarios {
   /** Steps just after which something must be on disk, or must be safe to lose. */
   private static final String DURABLE_STEPS =
       "seed.(copied|staged|adopted)|store.(imported|sweep)|build.(range-done|ingested|verified)|switch.(ready|armed|decided|swapped)|commit.(prepared|decided)|cut.marked";
+
+  private static final int LEADER_RETURN_MILLIS = 10_000;
 
   private final List<Scenario> all = new ArrayList<>();
 
@@ -36,8 +38,7 @@ public final class Scenarios {
 
   /** Returns the scenarios whose whole name matches the regular expression. */
   public static List<Scenario> matching(String pattern) {
-    return new Scenarios()
-        .all.stream().filter(scenario -> scenario.name().matches(pattern)).toList();
+    return Scenario.matching(new Scenarios().all, pattern);
   }
 
   private void addProcessFaults() {
@@ -73,7 +74,18 @@ public final class Scenarios {
             Patience.until("a command to kill", stage.tool()::killRunning);
           }
         });
-    add("overload", stage -> stage.extraLoad().overload(Duration.ofSeconds(5)));
+    add(
+        "restart production leader, until it leads again",
+        stage -> {
+          stage.strike(new Role(Side.PRODUCTION, Role.Part.LEADER)).stopCleanly();
+          stage.cluster().recover();
+          Patience.sleep(LEADER_RETURN_MILLIS);
+        });
+    add("overload with many writers", stage -> stage.note(stage.extraLoad().manyWriters()));
+    add("overload with huge rows", stage -> stage.note(stage.extraLoad().hugeRows()));
+    add(
+        "overload with open transactions",
+        stage -> stage.note(stage.extraLoad().openTransactions()));
     for (Side side : Side.values()) {
       add(
           "kill two of " + side,
@@ -124,6 +136,7 @@ public final class Scenarios {
           machine.kill();
           machine.disk().erase();
         });
+    onEach(Role.withDisks(), "replace", Scenarios::replace);
     onEach(
         Role.withDisks(),
         "old disk on",
@@ -257,13 +270,25 @@ public final class Scenarios {
   /** Freezes the catalog with production's shards armed, until one of them gives the attempt up. */
   private static void abandonSwap(Stage stage, Stage.Harm harm) throws IOException {
     // Waiting for this first makes the next armed switch a merge, and not a branch's DDL.
-    stage.aim(new Aim("switch.ready", Side.PRODUCTION, Course.DIRECT), _ -> {});
+    stage.await(new Aim("switch.ready", Side.PRODUCTION, Course.DIRECT));
     stage.aim(
         new Aim("catalog.switch.armed", Side.CONTROL, Course.DIRECT),
         _ -> stage.aim(DISARMING, harm));
   }
 
-  private static void losePower(List<Machine> machines) {
+  /** Replaces a machine for good. Later the old one comes back, with all that it had. */
+  private static void replace(Stage stage, Machine machine) throws IOException {
+    machine.kill();
+    Machine old = stage.cluster().replace(machine);
+    stage.cluster().recover();
+    old.mayDie(true);
+    old.start();
+    Patience.sleep(8000);
+    stage.note(new Event.Returned(old.toString(), stage.cluster().isUp(old)));
+    old.retire();
+  }
+
+  static void losePower(List<Machine> machines) {
     machines.parallelStream().forEach(Machine::pause);
     machines.parallelStream()
         .forEach(machine -> {

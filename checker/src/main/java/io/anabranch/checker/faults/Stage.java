@@ -1,7 +1,9 @@
 package io.anabranch.checker.faults;
 
 import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
+import io.anabranch.checker.workload.Cycles;
 import io.anabranch.checker.workload.Cycles.Course;
 import io.anabranch.checker.workload.Patience;
 import io.anabranch.checker.workload.Tool;
@@ -22,6 +24,7 @@ public final class Stage {
   private static final Duration AIM_LIMIT = Duration.ofSeconds(90);
   private final Cluster cluster;
   private final Workload workload;
+  private final History history;
   private final SplittableRandom random;
   private final Set<Machine> struck = new LinkedHashSet<>();
   private long start = Long.MAX_VALUE;
@@ -31,7 +34,8 @@ public final class Stage {
     void to(Machine machine) throws IOException;
   }
 
-  Stage(Cluster cluster, Workload workload, SplittableRandom random) {
+  Stage(Cluster cluster, Workload workload, History history, SplittableRandom random) {
+    this.history = history;
     this.cluster = cluster;
     this.workload = workload;
     this.random = random;
@@ -51,6 +55,14 @@ public final class Stage {
 
   SplittableRandom random() {
     return random;
+  }
+
+  Cycles cycles() {
+    return workload.cycles();
+  }
+
+  void note(Event event) {
+    history.add(event);
   }
 
   void begin() {
@@ -113,6 +125,11 @@ public final class Stage {
     } finally {
       Files.delete(reached);
     }
+  }
+
+  /** Waits until a node passes the failpoint. The fault begins there. */
+  void await(Aim aim) throws IOException {
+    aim(aim, _ -> {});
   }
 
   /** Returns the fault as it stands now, unless it missed. */

@@ -3,6 +3,7 @@ package io.anabranch.checker.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a client sent and got back, or that was done to the cluster. */
@@ -15,7 +16,7 @@ public sealed interface Event {
    * of idle accounts after those.
    */
   record Setup(int format, List<Integer> shards, int idleAccounts) implements Event {
-    public static final int FORMAT = 1;
+    public static final int FORMAT = 2;
   }
 
   /** What the interface lets a client conclude about its commit. */
@@ -94,8 +95,17 @@ public sealed interface Event {
   record Positions(String database, Span span, List<Long> positions, long covers)
       implements Event {}
 
-  /** A schema that a branch was given, and the epoch that its accounts must show. */
-  record Generation(int number, int epoch) implements Event {}
+  /**
+   * A schema that a branch was given.
+   *
+   * @param epoch the one that its accounts must show
+   * @param renamed whether two columns of the accounts have each other's first names
+   * @param rekeyed whether both tables have their second primary key
+   */
+  record Generation(int number, int epoch, boolean renamed, boolean rekeyed) implements Event {}
+
+  /** The accounts' primary key in production's DDL, after a merge that was to change it. */
+  record PrimaryKey(int generation, List<String> columns) implements Event {}
 
   /** A branch took a generation of the schema: by its creation, its DDL or a rebase. */
   record Reshape(String database, Span span, int generation) implements Event {}
@@ -119,6 +129,25 @@ public sealed interface Event {
 
   /** A fault, until the cluster had recovered. One elsewhere excuses nothing in production. */
   record Fault(String kind, String target, Span span, boolean inProduction) implements Event {}
+
+  /**
+   * Load beyond what the cluster can serve, and the errors that it got.
+   *
+   * @param pastLimit whether it asked for more than a stated limit, so that waiting is no answer
+   */
+  record Overload(Span span, boolean pastLimit, long served, Set<Failure> refusals)
+      implements Event {}
+
+  /**
+   * The bytes of files that a long copy had finished at a crash, and of those that it then used.
+   */
+  record Resumed(String work, long finishedBytes, long keptBytes) implements Event {}
+
+  /** Whether a machine that had been replaced got back into the cluster, when it was started. */
+  record Returned(String node, boolean admitted) implements Event {}
+
+  /** How many of the packets between production's nodes were overheard, and showed a row's text. */
+  record Overheard(long packets, long readable) implements Event {}
 
   /** A node died by itself, or work did not go on without an operator. */
   record Breakdown(long time, String what) implements Event {}

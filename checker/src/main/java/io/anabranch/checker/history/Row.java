@@ -30,6 +30,7 @@ public sealed interface Row {
    *
    * @param owner 0 in production; on a branch, the last own write to the row
    * @param epoch the number of merges that have rewritten the table's values
+   * @param heads 0, or 1 while the column has exchanged names with another
    */
   record Account(
       long account,
@@ -39,6 +40,7 @@ public sealed interface Row {
       String trail,
       long owner,
       int epoch,
+      int heads,
       long stamp)
       implements Row {
     public static final int ID_DIGITS = 8;

@@ -6,6 +6,7 @@ import io.anabranch.checker.history.Event.Leg;
 import io.anabranch.checker.history.History;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,11 @@ public final class Cycles {
   private final History history;
   private final Client production;
   private final SplittableRandom random;
-  private Generation current = new Generation(0, 0);
+  private Generation current = new Generation(0, 0, false, false);
   private int generations;
   private @Nullable Steady steady;
   private volatile Course favoured = Course.ANY;
+  private final AtomicInteger milestones = new AtomicInteger();
 
   /** How a cycle goes. */
   public enum Course {
@@ -63,6 +65,11 @@ public final class Cycles {
     favoured = course;
   }
 
+  /** Counts the branches that have become ready and the merges that have ended. */
+  public int milestones() {
+    return milestones.get();
+  }
+
   void runOne() {
     Course drawn = Course.values()[random.nextInt(1, Course.values().length)];
     if (drawn == Course.SEEDED || favoured == Course.SEEDED) {
@@ -91,14 +98,25 @@ public final class Cycles {
 
   private void change(Course drawn) {
     boolean paused = random.nextInt(4) == 0;
-    var next = new Generation(++generations, current.epoch() + (random.nextInt(4) == 0 ? 1 : 0));
+    var next =
+        new Generation(
+            ++generations,
+            current.epoch() + (random.nextInt(4) == 0 ? 1 : 0),
+            current.renamed() ^ random.nextBoolean(),
+            current.rekeyed() ^ (random.nextInt(4) == 0));
     Branch branch = create("change" + next.number(), paused);
     branch.alter(current, next);
     if (paused || random.nextBoolean()) {
       branch.resume(branch.pause());
     }
     var merge = new Merge(branch, next.number(), commands, history);
-    if (finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured)) {
+    boolean merged = finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured);
+    milestones.incrementAndGet();
+    if (merged && next.rekeyed() != current.rekeyed()) {
+      String schema = commands.insist("schema", Event.PRODUCTION).get("sql").asText();
+      history.add(new Event.PrimaryKey(next.number(), tables.primaryKey(schema)));
+    }
+    if (merged) {
       current = next;
     }
     branch.catchUp();
@@ -156,7 +174,8 @@ public final class Cycles {
   }
 
   private boolean rival(Merge merge) {
-    var other = new Generation(++generations, current.epoch());
+    var other =
+        new Generation(++generations, current.epoch(), current.renamed(), current.rekeyed());
     Branch rival = create("rival" + other.number(), false);
     rival.alter(current, other);
     var second = new Merge(rival, other.number(), commands, history);
@@ -202,7 +221,10 @@ public final class Cycles {
   }
 
   private Branch create(String name, boolean paused) {
-    return new Branch(
-        tables.prefix() + "_" + name, current.number(), paused, commands, tables, history);
+    var branch =
+        new Branch(
+            tables.prefix() + "_" + name, current.number(), paused, commands, tables, history);
+    milestones.incrementAndGet();
+    return branch;
   }
 }

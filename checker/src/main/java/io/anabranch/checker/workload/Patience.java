@@ -28,7 +28,7 @@ public final class Patience {
   /** Repeats an attempt until it has a result. */
   public static <T> T get(String what, Supplier<Optional<T>> attempt) {
     long deadline = System.nanoTime() + LIMIT.toNanos();
-    for (int pause = 50; System.nanoTime() < deadline; pause = Math.min(2 * pause, 1000)) {
+    for (int pause = 50; System.nanoTime() < deadline; pause = Math.min(2 * pause, 400)) {
       Optional<T> result = attempt.get();
       if (result.isPresent()) {
         return result.get();

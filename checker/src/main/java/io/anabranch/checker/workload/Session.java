@@ -70,7 +70,7 @@ public final class Session implements AutoCloseable {
     query(_ -> "", sql, values);
   }
 
-  void begin() throws SQLException {
+  public void begin() throws SQLException {
     connection().setAutoCommit(false);
   }
 

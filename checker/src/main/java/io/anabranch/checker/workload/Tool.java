@@ -12,7 +12,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** The product's command line, pointed at one cluster's folder. */
+/**
+ * The product's command line, pointed at one cluster's folder. It gives way to the clients and to
+ * production.
+ */
 public final class Tool {
   private static final JsonMapper JSON = new JsonMapper();
   private final Path launcher;
@@ -42,7 +45,8 @@ public final class Tool {
 
   public Answer run(String... arguments) {
     var command =
-        new ArrayList<>(List.of(launcher.toString(), "--dir", folder.toString(), "--json"));
+        new ArrayList<>(
+            List.of("nice", "-n", "5", launcher.toString(), "--dir", folder.toString(), "--json"));
     command.addAll(List.of(arguments));
     try {
       Process process =

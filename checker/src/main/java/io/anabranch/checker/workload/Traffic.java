@@ -33,12 +33,16 @@ final class Traffic {
   void step() {
     int choice = random.nextInt(100);
     if (choice < 50) {
-      client.write(List.of(new Leg(accounts.getAsLong(), 0, amount(), false, 0)), 0);
+      update();
     } else if (choice < 75) {
       transfer(0);
     } else {
       client.read(accounts.getAsLong());
     }
+  }
+
+  void update() {
+    client.write(List.of(new Leg(accounts.getAsLong(), 0, amount(), false, 0)), 0);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.anabranch.checker.workload;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
@@ -15,6 +16,17 @@ public final class Workload implements AutoCloseable {
   private static final int CLIENTS = 8;
   private static final int LONG_WRITERS = 2;
   private static final int HICCUP_MILLIS = 30;
+  private static final int PAUSE_MILLIS = 20;
+
+  /** The crowd gathers over this long, while the nodes compile their code. */
+  private static final int RAMP_MILLIS = 15_000;
+
+  /** A client of the crowd keeps this rate as long as a write takes under 25 ms. */
+  private static final int RATE_PER_CLIENT = 40;
+
+  /** The crowd leaves these accounts alone, or it would be timing their row locks. */
+  private static final int HOT_ACCOUNTS = 100;
+
   private final Tool tool;
   private final History history;
   private final Tables tables;
@@ -23,22 +35,35 @@ public final class Workload implements AutoCloseable {
   private final Crew control;
   private final Cycles cycles;
 
-  /** Starts the clients. Each ordinary one rests for {@code pauseMillis} between requests. */
-  public Workload(Tool tool, History history, String prefix, long seed, int pauseMillis)
+  /**
+   * How much a run asks of the cluster.
+   *
+   * @param rate single-row writes a second on each shard, on top of the ordinary clients'
+   * @param large whether each shard gets some hundred megabytes of idle rows
+   */
+  public record Load(int rate, boolean large) {}
+
+  /** Creates the tables and starts the clients. */
+  public Workload(Tool tool, History history, String prefix, long seed, Load load)
       throws SQLException {
     this.tool = tool;
     this.history = history;
-    tables = new Tables(prefix, ACCOUNTS);
+    tables = new Tables(prefix, ACCOUNTS, load.large());
     var commands = new Commands(tool, history);
     url = commands.url(Event.PRODUCTION);
+    int shards;
     try (var session = new Session(url)) {
+      shards = session.positions().size();
       history.add(tables.create(session));
     }
     clients = new Crew(history);
     control = new Crew(history);
     var random = new SplittableRandom(seed);
     for (int i = 0; i < CLIENTS; i++) {
-      startTraffic(random.split(), pauseMillis);
+      startTraffic(random.split());
+    }
+    if (load.rate() > 0) {
+      startCrowd(load.rate() * shards, random.split());
     }
     for (int i = 0; i < LONG_WRITERS; i++) {
       startLongWriter(i, random.split());
@@ -79,13 +104,34 @@ public final class Workload implements AutoCloseable {
     }
   }
 
-  private void startTraffic(RandomGenerator random, int pauseMillis) {
+  private void startTraffic(RandomGenerator random) {
     Client client = connect();
     clients.repeat(
         "client",
-        pauseMillis,
+        PAUSE_MILLIS,
         new Traffic(client, () -> tables.skewed(random), random)::step,
         client::close);
+  }
+
+  /** Keeps a steady rate of writes, and after a stall makes up for at most a second of them. */
+  private void startCrowd(int rate, SplittableRandom seeds) {
+    RateLimiter pace = RateLimiter.create(rate);
+    for (int i = 0; i < Math.ceilDiv(rate, RATE_PER_CLIENT); i++) {
+      Client client = connect();
+      SplittableRandom random = seeds.split();
+      var traffic =
+          new Traffic(
+              client, () -> random.nextInt(HOT_ACCOUNTS, ACCOUNTS - Tables.RESERVED), random);
+      clients.repeat(
+          "crowd",
+          0,
+          () -> {
+            pace.acquire();
+            traffic.update();
+          },
+          client::close);
+      Patience.sleep(RAMP_MILLIS * RATE_PER_CLIENT / rate);
+    }
   }
 
   private void startLongWriter(int number, RandomGenerator random) {

@@ -1,0 +1,102 @@
+package io.anabranch.checker.faults;
+
+import com.google.common.base.Preconditions;
+import com.google.common.collect.Streams;
+import io.anabranch.checker.workload.Workload;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * One of a run's clusters, and its share of the faults.
+ *
+ * @param kinds of all the run's clusters
+ */
+public record Lane(List<Kind> kinds, int number, long seed) {
+  private static final int PEAK_RATE = 750;
+  private static final String PROMISED =
+      "(kill|pause|isolate|power loss on) production leader|restart production leader.*";
+  private static final String IN_A_COPY =
+      ".* at (build|seed|transfer|store).*|(empty disk on|replace) (production|branch) .*";
+
+  /** What sets a cluster apart. */
+  public enum Kind {
+    PLAIN,
+    /** Every connection is encrypted. */
+    TLS,
+    /** It takes the peak rate of writes, and every other fault is one whose cost is promised. */
+    PEAK,
+    /** Its builds and seeds take seconds, and all faults land inside them. */
+    LARGE;
+
+    Workload.Load load() {
+      return new Workload.Load(this == PEAK ? PEAK_RATE : 0, this == LARGE);
+    }
+
+    private boolean isOrdinary() {
+      return this == PLAIN || this == TLS;
+    }
+  }
+
+  /** Returns this lane's faults, among those whose whole name matches {@code only}. */
+  public List<Scenario> deal(String only, int count) {
+    List<Scenario> all = Scenarios.matching(only);
+    Stream<Scenario> endless =
+        switch (kind()) {
+          case PLAIN, TLS -> deal(all);
+          case PEAK -> alternate(Scenario.matching(all, PROMISED), all);
+          case LARGE ->
+              alternate(
+                  Scenario.matching(LongCopies.all(), only), Scenario.matching(all, IN_A_COPY));
+        };
+    List<Scenario> share = endless.limit(count).toList();
+    Preconditions.checkArgument(!share.isEmpty(), "no fault matches %s", only);
+    return share;
+  }
+
+  Kind kind() {
+    return kinds.get(number);
+  }
+
+  int shards() {
+    return switch (kind()) {
+      case PLAIN, TLS -> 2 + number % 3;
+      case PEAK -> 2;
+      case LARGE -> 1;
+    };
+  }
+
+  long ownSeed() {
+    return seed * 1000 + number;
+  }
+
+  /**
+   * The ordinary lanes go through one deck together, so that no fault repeats before all have come.
+   */
+  private Stream<Scenario> deal(List<Scenario> deck) {
+    int players = (int) kinds.stream().filter(Kind::isOrdinary).count();
+    int seat = (int) kinds.stream().limit(number).filter(Kind::isOrdinary).count();
+    return endless(deck, seed).gather(Gatherers.windowFixed(players)).map(round -> round.get(seat));
+  }
+
+  private Stream<Scenario> alternate(List<Scenario> first, List<Scenario> second) {
+    return Streams.zip(
+            endless(first.isEmpty() ? second : first, ownSeed()),
+            endless(second.isEmpty() ? first : second, -ownSeed()),
+            Stream::of)
+        .flatMap(pair -> pair);
+  }
+
+  private static Stream<Scenario> endless(List<Scenario> deck, long seed) {
+    var random = new SplittableRandom(seed);
+    return Stream.generate(() -> new ArrayList<>(deck))
+        .takeWhile(round -> !round.isEmpty())
+        .flatMap(round -> {
+          Collections.shuffle(round, random);
+          return round.stream();
+        });
+  }
+}

@@ -1,0 +1,85 @@
+package io.anabranch.checker.faults;
+
+import com.google.common.collect.Sets;
+import io.anabranch.checker.history.Event;
+import io.anabranch.checker.workload.Cycles.Course;
+import io.anabranch.checker.workload.Patience;
+import java.io.IOException;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Faults that need a build or a seed of some hundred megabytes. */
+final class LongCopies {
+  private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.DIRECT);
+  private static final Aim COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
+
+  private LongCopies() {}
+
+  static List<Scenario> all() {
+    var all = new ArrayList<Scenario>();
+    for (Aim late : List.of(SCANNED, COPIED)) {
+      all.add(new Scenario("resume after power loss at " + late, stage -> resume(stage, late)));
+    }
+    for (Aim early :
+        List.of(
+            new Aim("build.range-done", Side.PRODUCTION, Course.DIRECT),
+            new Aim("transfer.file-copied", Side.BRANCH, Course.SEEDED))) {
+      for (Scenario fault :
+          Scenarios.matching("(kill|restart|isolate|power loss on) (production|branch) leader")) {
+        all.add(
+            new Scenario(
+                fault.name() + " after " + early,
+                stage -> {
+                  stage.await(early);
+                  fault.script().play(stage);
+                }));
+      }
+    }
+    return all;
+  }
+
+  /**
+   * Cuts the power of a whole cluster, so that no replica can simply fetch the result from another.
+   */
+  private static void resume(Stage stage, Aim late) throws IOException {
+    // The work that is under way may be going to be cancelled, and its files with it.
+    stage.cycles().favour(late.course());
+    awaitMilestone(stage, stage.cycles().milestones());
+    FileTime began = FileTime.from(Instant.now());
+    stage.aim(
+        late,
+        machine -> {
+          int milestones = stage.cycles().milestones();
+          Set<Disk.TableFile> finished =
+              Sets.filter(tableFiles(machine), file -> file.written().compareTo(began) > 0);
+          Scenarios.losePower(stage.strike(stage.cluster().replicas(late.side())));
+          stage.cluster().recover();
+          awaitMilestone(stage, milestones);
+          stage.note(
+              new Event.Resumed(
+                  late.toString(),
+                  bytes(finished),
+                  bytes(Sets.intersection(finished, tableFiles(machine)))));
+        });
+  }
+
+  private static void awaitMilestone(Stage stage, int past) {
+    Patience.until("the next branch or merge", () -> stage.cycles().milestones() > past);
+  }
+
+  private static Set<Disk.TableFile> tableFiles(Machine machine) throws IOException {
+    machine.pause();
+    try {
+      return machine.disk().tableFiles();
+    } finally {
+      machine.resume();
+    }
+  }
+
+  private static long bytes(Set<Disk.TableFile> files) {
+    return files.stream().mapToLong(Disk.TableFile::bytes).sum();
+  }
+}
