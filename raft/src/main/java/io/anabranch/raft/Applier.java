@@ -17,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
  * Feeds committed commands to the state machine, one batch at a time, and answers proposals and
@@ -228,12 +229,12 @@ final class Applier<R> {
     pump();
   }
 
-  /** Warns a machine that leads, and runs the task on the strand when it is ready. */
-  void beforeHandOver(Runnable task) {
+  /** Warns a machine that leads, and gives its consent or refusal on the strand. */
+  void beforeHandOver(StateMachine.HandoverCause cause, Consumer<Boolean> answer) {
     if (serving) {
-      loop.execute(() -> machine.beforeHandOver().whenCompleteAsync((_, _) -> task.run(), strand));
+      loop.execute(() -> machine.beforeHandOver(cause).thenAcceptAsync(answer, strand));
     } else {
-      task.run();
+      answer.accept(true);
     }
   }
 

@@ -2,6 +2,7 @@ package io.anabranch.raft;
 
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.RaftMessage.TakeOver;
+import io.anabranch.raft.StateMachine.HandoverCause;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,7 +17,7 @@ final class Handover {
   private final Leadership leadership;
   private final List<Pipeline> pipelines;
   private @Nullable Pipeline successor;
-  private boolean warning;
+  private int warnings;
   private boolean invited;
   private int ticksLeft;
   private int troubledTicks;
@@ -33,20 +34,37 @@ final class Handover {
     return successor != null;
   }
 
-  /**
-   * Hands over by choice, once the state machine is ready. Returns whether any peer could take
-   * over.
-   */
-  boolean volunteer(Predicate<Pipeline> allowed) {
-    if (!warning && !underWay() && pipelines.stream().filter(Pipeline::flowing).anyMatch(allowed)) {
-      warning = true;
-      betterPeerTicks = 0;
-      replica.applier.beforeHandOver(() -> {
-        warning = false;
-        start(allowed);
-      });
+  /** Hands over if any peer can take over. Runs the task once it has started, or has not. */
+  void request(Runnable started) {
+    volunteer(HandoverCause.REQUEST, _ -> true, started);
+  }
+
+  boolean possible() {
+    return pipelines.stream().anyMatch(Pipeline::flowing);
+  }
+
+  /** Starts once the state machine is ready. */
+  private void volunteer(HandoverCause cause, Predicate<Pipeline> allowed, Runnable then) {
+    warnings++;
+    betterPeerTicks = 0;
+    replica.applier.beforeHandOver(
+        cause,
+        consents -> {
+          warnings--;
+          if (consents) {
+            start(allowed);
+          }
+          then.run();
+        });
+  }
+
+  /** A leader in trouble may never answer its warning, so it gets until the next tick. */
+  private void escape(Predicate<Pipeline> allowed) {
+    if (warnings > 0) {
+      start(allowed);
+    } else if (pipelines.stream().filter(Pipeline::flowing).anyMatch(allowed)) {
+      volunteer(HandoverCause.TROUBLE, allowed, () -> {});
     }
-    return warning || underWay();
   }
 
   /** Starts with the best placed peer that the filter allows. */
@@ -99,10 +117,14 @@ final class Handover {
         leadership.releaseHeldBack();
       }
     } else if (troubledTicks >= Ticks.STALL) {
-      start(this::doesBetter);
-    } else if (betterPeerTicks >= (cramped ? Ticks.SECOND : Ticks.PREFERRED_STEADY)
+      escape(this::doesBetter);
+    } else if (cramped && betterPeerTicks > Ticks.HEARTBEAT + 1) {
+      // By now the peer has said, in answer to a heartbeat, whether its own disk filled as well.
+      escape(better);
+    } else if (betterPeerTicks >= Ticks.PREFERRED_STEADY
+        && warnings == 0
         && !replica.snapshots.lending()) {
-      volunteer(better);
+      volunteer(HandoverCause.PREFERENCE, better, () -> {});
     }
     advance();
     commitAtLastTick = replica.commitIndex();

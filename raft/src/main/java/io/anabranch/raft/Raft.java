@@ -26,6 +26,9 @@ import java.util.function.Consumer;
 
 /** Opens a replica, and carries calls and messages from any thread onto its strand. */
 public final class Raft<R> implements RaftGroup<R> {
+  /** On a busy machine a handover can run out of time, and an election costs more than another. */
+  private static final int HANDOVER_TRIES = 3;
+
   private final RaftConfig config;
   private final Scheduler scheduler;
   private final Loop machineLoop;
@@ -196,7 +199,10 @@ public final class Raft<R> implements RaftGroup<R> {
       return;
     }
     strand.execute(replica::retire);
-    scheduler.await(handOver());
+    int tries = 0;
+    do {
+      scheduler.await(handOver());
+    } while (status().role() == RaftStatus.Role.LEADER && ++tries < HANDOVER_TRIES);
     scheduler.await(scheduler.await(CompletableFuture.supplyAsync(replica::withdraw, strand)));
     registrations.forEach(Transport.Registration::close);
     scheduler.await(CompletableFuture.runAsync(strand::stop, strand));

@@ -401,9 +401,13 @@ final class Replica {
   }
 
   void handOver(CompletableFuture<Void> done) {
-    if (leadership != null && leadership.handover().volunteer(_ -> true)) {
+    if (leadership != null && leadership.handover().possible()) {
       awaitingSuccessor.add(done);
-      strand.schedule(Ticks.LENGTH.multipliedBy(2L * Ticks.HANDOVER), this::successorSettled);
+      leadership
+          .handover()
+          .request(() ->
+              strand.schedule(
+                  Ticks.LENGTH.multipliedBy(2L * Ticks.HANDOVER), this::successorSettled));
     } else {
       done.complete(null);
     }

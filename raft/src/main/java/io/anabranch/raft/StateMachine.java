@@ -15,6 +15,16 @@ public interface StateMachine<R> {
   /** A committed command. Indexes rise, with gaps where the log holds entries of its own. */
   record Command(long index, long term, Bytes data) {}
 
+  /** Why a leader hands over. */
+  enum HandoverCause {
+    /** The preferred leader is back, and can as well take over later. */
+    PREFERENCE,
+    /** {@link RaftGroup#handOver} was called, as at a clean stop. */
+    REQUEST,
+    /** This replica cannot apply or write, or soon will not. It waits a tick at most. */
+    TROUBLE
+  }
+
   /** Returns the index of the last command applied, or 0. Read at open and after an install. */
   long appliedIndex();
 
@@ -29,11 +39,11 @@ public interface StateMachine<R> {
   void startLeading(long term);
 
   /**
-   * Warns a leader that it is about to hand over by choice. Proposals flow until the future
-   * completes, which must be within 100 ms. If the handover then fails, it goes on leading.
+   * Warns a leader that it is about to hand over, which false calls off. What it proposes until the
+   * future completes reaches its successor. If the handover then fails, it goes on leading.
    */
-  default CompletableFuture<Void> beforeHandOver() {
-    return CompletableFuture.completedFuture(null);
+  default CompletableFuture<Boolean> beforeHandOver(HandoverCause cause) {
+    return CompletableFuture.completedFuture(true);
   }
 
   /** Follows each {@link #startLeading}, before the proposals still in flight fail. */

@@ -133,9 +133,9 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
-  public CompletableFuture<Void> beforeHandOver() {
+  public CompletableFuture<Boolean> beforeHandOver(HandoverCause cause) {
     Leader leader = replica.leader();
-    return leader == null ? CompletableFuture.completedFuture(null) : leader.drain();
+    return leader == null ? CompletableFuture.completedFuture(true) : leader.beforeHandOver(cause);
   }
 
   @Override

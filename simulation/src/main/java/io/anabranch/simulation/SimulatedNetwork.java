@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 
@@ -32,11 +33,17 @@ public final class SimulatedNetwork {
   /** A cut either loses what crosses it, or delivers it all when it heals, as TCP would. */
   private record Cut(BiPredicate<NodeId, NodeId> fromTo, long healsAt, boolean loses) {}
 
+  /** Says how long after its time a message arrives. */
+  public interface Lateness {
+    Duration of(NodeId from, NodeId to, Message message);
+  }
+
   private final World world;
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
   private final Map<Link, Long> busyUntil = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private double lossChance;
+  private Lateness lateness = (_, _, _) -> Duration.ZERO;
 
   public SimulatedNetwork(World world) {
     this.world = world;
@@ -60,6 +67,11 @@ public final class SimulatedNetwork {
     var cut = new Cut(fromTo, world.nanos() + length.toNanos(), loses);
     cuts.add(cut);
     world.after(length, () -> cuts.remove(cut));
+  }
+
+  /** Lets later messages pass some, which may then also reach the next life of their receiver. */
+  public void makeLate(Lateness newLateness) {
+    lateness = newLateness;
   }
 
   public void loseWithChance(double chance) {
@@ -175,9 +187,20 @@ public final class SimulatedNetwork {
     @Override
     public void send(NodeId to, int group, Message message) {
       Endpoint target = endpoints.get(to);
-      if (target != null) {
-        var envelope = Envelope.of(group, message);
+      if (target == null || !process.alive()) {
+        return;
+      }
+      var envelope = Envelope.of(group, message);
+      Duration late = lateness.of(self(), to, message);
+      if (late.isZero()) {
         carry(this, target, message.lane(), message, () -> target.services.deliver(peer, envelope));
+      } else {
+        world.after(
+            late,
+            () -> {
+              Endpoint present = Objects.requireNonNull(endpoints.get(to));
+              present.process.run(() -> present.services.deliver(peer, envelope));
+            });
       }
     }
   }

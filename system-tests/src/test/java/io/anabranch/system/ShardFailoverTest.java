@@ -1,12 +1,15 @@
 package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.Failpoint;
+import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,6 +111,31 @@ class ShardFailoverTest {
 
     assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT twice FROM notes ORDER BY id"))
         .containsExactly("2", "4", "6", "6000000008");
+  }
+
+  @Test
+  void anOpenTransactionOutlivesTheReturnOfThePreferredLeader() throws Exception {
+    cluster.execute(TestCluster.PRODUCTION, "CREATE TABLE drafts (id int PRIMARY KEY)");
+    cluster.ok("branch", "rebase", BRANCH);
+    NodeStatus preferred = awaitPreferredLeader();
+    cluster.kill(preferred);
+    try (Connection open = cluster.connect(TestCluster.PRODUCTION);
+        Statement statement = open.createStatement()) {
+      open.setAutoCommit(false);
+      statement.execute("INSERT INTO drafts SELECT generate_series(1, 20)");
+      cluster.up();
+      awaitPreferredLeader();
+      open.commit();
+    }
+
+    assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT count(*) FROM drafts"))
+        .containsExactly("20");
+  }
+
+  private static NodeStatus awaitPreferredLeader() {
+    return await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> cluster.leader("production", 0), leader -> leader.id().equals("production-1"));
   }
 
   private static String edit() throws SQLException {

@@ -9,6 +9,7 @@ import io.anabranch.shard.leader.ShardTransaction.Stage;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.ShardCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,7 @@ final class Committer {
         changes -> {
           List<LockKey> otherLocks =
               transaction.locks.stream()
-                  .map(ShardTransaction.Held::key)
+                  .map(SavedTransaction.HeldLock::key)
                   .filter(key ->
                       key.kind() == LockKey.Kind.ADVISORY
                           || (key.kind() == LockKey.Kind.ROW
@@ -112,7 +113,9 @@ final class Committer {
       obstacle = obstacle(transaction, decides);
       if (obstacle == null) {
         changes = transaction.writes.changes();
-        requireRoom(transaction, changes);
+        obstacle = lackOfRoom(transaction, changes);
+      }
+      if (obstacle == null) {
         obstacle = gates.obstacle(transaction, changes);
       }
     } catch (RuntimeException e) {
@@ -139,10 +142,15 @@ final class Committer {
     return decides ? cuts.hold() : null;
   }
 
-  private void requireRoom(ShardTransaction transaction, List<RowChange> changes) {
+  /** Returns what to wait for if only this replica lacks room, and throws if the shard does. */
+  private @Nullable CompletableFuture<Void> lackOfRoom(
+      ShardTransaction transaction, List<RowChange> changes) {
     long bytes = transaction.writes.bytes();
     boolean onlyDeletes = changes.stream().allMatch(change -> change.after() == null);
     if (!changes.isEmpty() && !term.shard().disks().admits(bytes, onlyDeletes)) {
+      if (term.shard().disks().successorAdmits(onlyDeletes)) {
+        return term.after(Term.TICK);
+      }
       throw new SqlException(
           SqlState.DISK_FULL,
           "the disks of shard " + term.shard().shard() + " are nearly full",
@@ -152,6 +160,7 @@ final class Committer {
     if (!onlyDeletes) {
       term.shard().role().admit(transaction.database, bytes);
     }
+    return null;
   }
 
   /**

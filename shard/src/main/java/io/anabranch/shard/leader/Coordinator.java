@@ -32,8 +32,8 @@ import java.util.concurrent.CompletableFuture;
  * The deciding side of a commit: it has the others prepare, logs the decision together with its own
  * writes, and tells the others until all have applied it.
  *
- * <p>An abort needs no record. Only a transaction in this term's memory can be decided, so one that
- * is neither there nor in the log can never commit.
+ * <p>An abort needs no record. Only a transaction in a leader's memory can be decided, so one that
+ * is not there, and has neither a decision nor a saved copy in the log, can never commit.
  */
 final class Coordinator {
 
@@ -79,13 +79,11 @@ final class Coordinator {
 
   CompletableFuture<Verdict> inquire(PeerRequests.Inquire inquiry) {
     return term.confirm()
-        .thenApply(_ -> {
-          ShardTransaction transaction = transactions.find(inquiry.transaction());
-          boolean alive =
-              (transaction != null && transaction.committed != null)
-                  || term.state().decisions().get(inquiry.transaction()) != null;
-          return alive ? Verdict.WAIT : Verdict.ABORTED;
-        });
+        .thenCompose(_ ->
+            transactions.find(inquiry.transaction()) != null
+                    || term.state().decisions().get(inquiry.transaction()) != null
+                ? CompletableFuture.completedFuture(Verdict.WAIT)
+                : transactions.saves().settled().thenApply(_ -> Verdict.ABORTED));
   }
 
   /** Completes once every decision that is logged here has been applied on all its shards. */
@@ -127,8 +125,11 @@ final class Coordinator {
         .whenComplete((_, failure) -> {
           if (failure != null && Futures.cause(failure) instanceof SqlException) {
             transactions.end(transaction);
-            others.forEach(
-                shard -> term.shard().router().call(shard, new Conclude(transaction.id, false, 0)));
+            var abort = new Conclude(transaction.id, false, 0);
+            transactions
+                .saves()
+                .settled()
+                .thenRun(() -> others.forEach(shard -> term.shard().router().call(shard, abort)));
           }
         })
         .thenCompose(position -> {

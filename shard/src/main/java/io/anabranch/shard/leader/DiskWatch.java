@@ -21,12 +21,18 @@ public final class DiskWatch {
   /** A peer that is short says so at each look, and is taken to have room once it stops. */
   private static final int REPORT_LIFE_LOOKS = 4;
 
+  /** A leader that still leads after being short for so long has nobody to hand over to. */
+  private static final int HANDOVER_LOOKS = 4;
+
+  private final int replicas;
   private final int majority;
   private final Map<NodeId, Long> reportedAtLook = new HashMap<>();
   private volatile long freeBytes = Long.MAX_VALUE;
   private long looks;
+  private long lastLookWithRoom;
 
   public DiskWatch(int replicas) {
+    this.replicas = replicas;
     this.majority = replicas / 2 + 1;
   }
 
@@ -34,6 +40,7 @@ public final class DiskWatch {
   public void look(long presentFreeBytes) {
     freeBytes = presentFreeBytes;
     looks++;
+    lastLookWithRoom = isShort() ? lastLookWithRoom : looks;
     reportedAtLook.values().removeIf(look -> looks - look > REPORT_LIFE_LOOKS);
   }
 
@@ -48,8 +55,22 @@ public final class DiskWatch {
 
   /** Returns whether there is room for a commit. One that only deletes may use the reserve. */
   boolean admits(long bytes, boolean onlyDeletes) {
-    int shortReplicas = reportedAtLook.size() + (isShort() ? 1 : 0);
-    return freeBytes - AMPLIFICATION * bytes >= FLOOR_BYTES
-        && (onlyDeletes || shortReplicas < majority);
+    return freeBytes - AMPLIFICATION * bytes >= FLOOR_BYTES && groupAdmits(onlyDeletes);
+  }
+
+  /** Returns whether this leader is about to give way to a replica that would take the commit. */
+  boolean successorAdmits(boolean onlyDeletes) {
+    return isShort()
+        && looks - lastLookWithRoom <= HANDOVER_LOOKS
+        && shortReplicas() < replicas
+        && groupAdmits(onlyDeletes);
+  }
+
+  private boolean groupAdmits(boolean onlyDeletes) {
+    return onlyDeletes || shortReplicas() < majority;
+  }
+
+  private int shortReplicas() {
+    return reportedAtLook.size() + (isShort() ? 1 : 0);
   }
 }

@@ -4,6 +4,7 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
 import io.anabranch.raft.RaftException;
+import io.anabranch.raft.StateMachine;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.store.TreeId;
@@ -35,7 +36,7 @@ public final class Leader {
   final Deadlocks deadlocks;
   final Switches switches;
 
-  private final Drain drain;
+  private final Succession succession;
 
   private final PressureMeter pressure;
   private final ReplicaSurvey survey;
@@ -53,8 +54,8 @@ public final class Leader {
     var reads = new Reads(term, transactions, gates);
     queries = new Queries(term, transactions, reads);
     var committer = new Committer(term, transactions, gates, cuts, pressure);
-    drain = new Drain(term, transactions);
-    statements = new Statements(term, transactions, reads, committer, cuts, drain);
+    succession = new Succession(term, transactions);
+    statements = new Statements(term, transactions, reads, committer, cuts, succession);
     coordinator = new Coordinator(term, transactions, committer, cuts);
     participation = new Participation(term, transactions, committer, cuts);
     deadlocks = new Deadlocks(term, transactions);
@@ -67,9 +68,9 @@ public final class Leader {
     return term;
   }
 
-  /** Completes, soon, once this is a good moment to pass leadership on. */
-  public CompletableFuture<Void> drain() {
-    return track(drain.start()).exceptionally(_ -> null);
+  /** Saves the open transactions for the next leader, or declines the handover. */
+  public CompletableFuture<Boolean> beforeHandOver(StateMachine.HandoverCause cause) {
+    return track(succession.prepare(cause)).exceptionally(_ -> true);
   }
 
   public boolean switching() {
@@ -127,7 +128,11 @@ public final class Leader {
       return CompletableFuture.failedFuture(cause);
     }
     SqlException error = term.shard().report(cause);
-    return term.confirm().thenCompose(_ -> CompletableFuture.failedFuture(error));
+    return transactions
+        .saves()
+        .settled()
+        .thenCompose(_ -> term.confirm())
+        .thenCompose(_ -> CompletableFuture.failedFuture(error));
   }
 
   private <T> CompletableFuture<T> track(CompletableFuture<T> answer) {
@@ -140,6 +145,7 @@ public final class Leader {
   private void tick() {
     term.schedule(Term.TICK, this::tick);
     statements.tick();
+    succession.tick();
 
     coordinator.tick();
     participation.tick();

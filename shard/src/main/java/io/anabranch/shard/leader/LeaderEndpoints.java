@@ -70,7 +70,7 @@ public final class LeaderEndpoints {
         StatementRequests.Execute.class,
         gateways,
         (leader, request) -> leader.statements.execute(request));
-    serveAtOnce(
+    serve(
         StatementRequests.Rewind.class,
         gateways,
         (leader, request) -> leader.statements.rewind(request));
@@ -78,7 +78,7 @@ public final class LeaderEndpoints {
         StatementRequests.Interrupt.class,
         gateways,
         (leader, request) -> leader.statements.interrupt(request));
-    serveAtOnce(
+    serve(
         StatementRequests.Rollback.class,
         gateways,
         (leader, request) -> leader.statements.rollback(request));

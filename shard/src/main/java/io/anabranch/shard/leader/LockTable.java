@@ -3,8 +3,8 @@ package io.anabranch.shard.leader;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.shard.leader.PeerRequests.WaitsFor;
-import io.anabranch.shard.leader.ShardTransaction.Held;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.state.SavedTransaction.HeldLock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -104,7 +104,7 @@ final class LockTable {
     }
   }
 
-  void release(ShardTransaction transaction, Predicate<Held> which) {
+  void release(ShardTransaction transaction, Predicate<HeldLock> which) {
     transaction.locks.removeIf(held -> {
       boolean released = which.test(held);
       if (released) {

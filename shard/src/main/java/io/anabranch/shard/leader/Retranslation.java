@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes an open transaction's writes again in the schema that has replaced theirs. It runs at the
- * transaction's next request and a few rows at a time, so a swap costs the same however much is
- * pending.
+ * Makes an open transaction's writes again in the schema that has replaced theirs, or on the leader
+ * that has restored them. It runs at the transaction's next request and a few rows at a time, so a
+ * swap costs the same however much is pending.
  */
 final class Retranslation {
   private static final int WRITES_PER_TURN = 256;
@@ -34,9 +34,11 @@ final class Retranslation {
   /** Returns what the transaction must wait for before it goes on, or null if it is up to date. */
   static @Nullable CompletableFuture<Void> ifNeeded(
       Term term, Transactions transactions, ShardTransaction transaction) {
-    if (transaction.translating == null && !transaction.missedSwaps.isEmpty()) {
+    if (transaction.translating == null
+        && (transaction.needsReplay || !transaction.missedSwaps.isEmpty())) {
       var retranslation = new Retranslation(term, transactions, transaction);
       transaction.missedSwaps.clear();
+      transaction.needsReplay = false;
       transaction.writes.startTranslating();
       transaction.translating = retranslation.done;
       term.later(retranslation::turn);

@@ -9,6 +9,7 @@ import io.anabranch.protocol.sql.StatementRequests.Committed;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.state.SavedTransaction.HeldLock;
 import io.anabranch.shard.state.Translation;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -17,7 +18,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's part on this shard. It lives in the leader's memory, and dies with its term. */
+/**
+ * A transaction's part on this shard. It lives in the leader's memory, and outlives the term only
+ * if it is saved.
+ */
 final class ShardTransaction {
   /** A transaction only moves down this list. */
   enum Stage {
@@ -30,16 +34,13 @@ final class ShardTransaction {
     ENDED
   }
 
-  /** A lock, and the step that took it. */
-  record Held(int step, LockKey key) {}
-
   final TransactionId id;
   final DatabaseId database;
-  final long token;
+  final Lineage lineage;
   final boolean autocommit;
   final MemoryAccount memory = new MemoryAccount();
   final WriteSet writes = new WriteSet(memory);
-  final List<Held> locks = new ArrayList<>();
+  final List<HeldLock> locks = new ArrayList<>();
 
   /** The tables on which it has run statements. */
   final Set<TableId> tables = new LinkedHashSet<>();
@@ -54,6 +55,18 @@ final class ShardTransaction {
   int step;
   int highestLockStep;
   int idleTicks;
+
+  /** What the log holds of it, whether it has finished a step since, and how long ago. */
+  Saves.@Nullable Copy copy;
+
+  boolean changed;
+  int unchangedTicks;
+
+  /** Whether its present step was an earlier leader's, whose answer is gone. */
+  boolean restored;
+
+  /** Whether its writes came from a copy, which lacks the rows that they replace. */
+  boolean needsReplay;
 
   /** Why it can no longer commit. It then holds nothing, and stays only to say so. */
   @Nullable SqlException doom;
@@ -82,13 +95,20 @@ final class ShardTransaction {
   ShardTransaction(TransactionId id, DatabaseId database, long token, boolean autocommit) {
     this.id = id;
     this.database = database;
-    this.token = token;
+    this.lineage = new Lineage(token);
     this.autocommit = autocommit;
   }
 
   void hold(int lockStep, LockKey key) {
-    locks.add(new Held(lockStep, key));
+    locks.add(new HeldLock(lockStep, key));
     highestLockStep = Math.max(highestLockStep, lockStep);
+  }
+
+  boolean isSavable() {
+    return !autocommit
+        && (stage == Stage.OPEN || stage == Stage.COMMITTING)
+        && translating == null
+        && !locks.isEmpty();
   }
 
   void requireAlive() {

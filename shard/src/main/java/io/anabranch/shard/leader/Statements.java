@@ -32,7 +32,7 @@ final class Statements {
   private final Reads reads;
   private final Committer committer;
   private final Cuts cuts;
-  private final Drain drain;
+  private final Succession succession;
 
   Statements(
       Term term,
@@ -40,8 +40,8 @@ final class Statements {
       Reads reads,
       Committer committer,
       Cuts cuts,
-      Drain drain) {
-    this.drain = drain;
+      Succession succession) {
+    this.succession = succession;
     this.term = term;
     this.transactions = transactions;
     this.reads = reads;
@@ -83,10 +83,7 @@ final class Statements {
   CompletableFuture<Answer> execute(Execute request) {
     Step step = request.step();
     if (step.token() == 0 && transactions.find(step.transaction()) == null) {
-      CompletableFuture<Void> hold = drain.hold();
-      if (hold != null) {
-        return hold.thenCompose(_ -> execute(request));
-      }
+
       transactions.begin(step.transaction(), request.statement().database(), false);
     }
     ShardTransaction transaction = transactions.enter(step);
@@ -105,18 +102,19 @@ final class Statements {
                 boolean wrote =
                     reply instanceof Reply.Page && transaction.writes.wroteIn(step.number());
                 return whenTrue(transaction, !wrote)
-                    .thenApply(
-                        _ -> answer(reply, transaction.token, StatementRequests.NO_POSITION));
+                    .thenCompose(_ -> succession.stepFinished(transaction))
+                    .thenApply(_ ->
+                        answer(reply, transaction.lineage.token, StatementRequests.NO_POSITION));
               });
     }
     return attach(transaction);
   }
 
-  Done rewind(StatementRequests.Rewind request) {
+  CompletableFuture<Done> rewind(StatementRequests.Rewind request) {
     if (transactions.find(request.step().transaction()) != null) {
       transactions.enter(request.step());
     }
-    return Done.DONE;
+    return locksFreed();
   }
 
   Done interrupt(StatementRequests.Interrupt request) {
@@ -129,12 +127,17 @@ final class Statements {
     return Done.DONE;
   }
 
-  Done rollback(StatementRequests.Rollback request) {
+  CompletableFuture<Done> rollback(StatementRequests.Rollback request) {
     ShardTransaction transaction = transactions.find(request.transaction());
     if (transaction != null && transaction.stage == Stage.OPEN) {
       transactions.end(transaction);
     }
-    return Done.DONE;
+    return locksFreed();
+  }
+
+  /** Until the log has it, the next leader would take the locks again. */
+  private CompletableFuture<Done> locksFreed() {
+    return transactions.saves().settled().thenApply(_ -> Done.DONE);
   }
 
   Done keepAlive(StatementRequests.KeepAlive request) {

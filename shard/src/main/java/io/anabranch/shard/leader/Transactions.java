@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
@@ -23,6 +24,7 @@ import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.Translation;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +47,7 @@ final class Transactions {
 
   private final Term term;
   private final LockTable locks;
+  private final Saves saves;
   private final UnappliedRows unapplied = new UnappliedRows();
   private final Compiler compiler = new Compiler();
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
@@ -53,6 +57,7 @@ final class Transactions {
   Transactions(Term term) {
     this.term = term;
     this.locks = new LockTable(term::later, term.shard().scheduler().random().nextLong());
+    this.saves = new Saves(term);
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
     term.state()
         .prepared()
@@ -64,6 +69,7 @@ final class Transactions {
           prepared.add(transaction);
           restore(transaction, record);
         });
+    new TreeMap<>(term.state().saved().all()).forEach(this::takeUp);
   }
 
   static SqlException lost() {
@@ -84,6 +90,10 @@ final class Transactions {
 
   LockTable locks() {
     return locks;
+  }
+
+  Saves saves() {
+    return saves;
   }
 
   UnappliedRows unapplied() {
@@ -126,12 +136,16 @@ final class Transactions {
     if (transaction == null
         || transaction.stage != Stage.OPEN
         || transaction.autocommit
-        || (step.token() != 0 && step.token() != transaction.token)
         || step.number() < transaction.step) {
       throw lost();
     }
+    if (!transaction.lineage.admits(step)) {
+      end(transaction);
+      throw lost();
+    }
     transaction.idleTicks = 0;
-    if (step.number() > transaction.step) {
+    if (step.number() > transaction.step || transaction.restored) {
+      transaction.restored = false;
       stopStatement(transaction, lost());
       undoAfter(transaction, step.keepThrough());
       transaction.step = step.number();
@@ -150,6 +164,8 @@ final class Transactions {
     if (step < transaction.step) {
       transaction.writes.undoAfter(step);
       locks.releaseAfter(transaction, step);
+      transaction.lineage.undoneAfter(step);
+      saves.undoneAfter(transaction, step);
     }
   }
 
@@ -169,6 +185,10 @@ final class Transactions {
   void end(ShardTransaction transaction) {
     if (transaction.stage == Stage.ENDED) {
       return;
+    }
+    if (transaction.stage == Stage.LOGGED) {
+      // Its commit or its prepare has erased the copy.
+      transaction.copy = null;
     }
     transaction.stage = Stage.ENDED;
     all.remove(transaction.id);
@@ -258,6 +278,25 @@ final class Transactions {
     }
   }
 
+  /** Takes up an open transaction that an earlier leader saved, at most one swap ago. */
+  private void takeUp(TransactionId id, SavedTransaction saved) {
+    ShardTransaction transaction = add(id, saved.database(), false);
+    try {
+      saves.restore(transaction, saved, locks);
+      Schema schema = term.database(saved.database()).schema();
+      SwitchPlan swap = term.state().switchOf(saved.database()).history().plan();
+      if (swap != null
+          && swap.fromVersion() == saved.schemaVersion()
+          && schema.version() == saved.schemaVersion() + 1) {
+        rideThrough(transaction, new Translation(swap.change()), schema);
+      } else if (schema.version() != saved.schemaVersion()) {
+        end(transaction);
+      }
+    } catch (LockTable.Busy | SqlException e) {
+      end(transaction);
+    }
+  }
+
   /** Gives a prepared transaction the writes and locks of its record. */
   private void restore(ShardTransaction transaction, Prepared record) {
     Database database = term.shard().role().database(record.database());
@@ -299,6 +338,7 @@ final class Transactions {
   }
 
   private void free(ShardTransaction transaction) {
+    saves.erase(transaction);
     locks.stopWaiting(transaction);
     locks.releaseLatest(transaction, 0);
     transaction.writes.clear();

@@ -9,6 +9,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules.UniqueValue;
+import io.anabranch.shard.state.SavedTransaction;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,6 +59,19 @@ final class WriteSet {
 
   boolean wroteIn(int step) {
     return !journal.isEmpty() && journal.getLast().step() == step;
+  }
+
+  int versions() {
+    return journal.size();
+  }
+
+  List<SavedTransaction.Write> savedThrough(int step) {
+    return journal.stream()
+        .takeWhile(write -> write.step() <= step)
+        .map(write ->
+            new SavedTransaction.Write(
+                write.step(), write.change().table(), write.change().key(), write.change().after()))
+        .toList();
   }
 
   long bytes() {

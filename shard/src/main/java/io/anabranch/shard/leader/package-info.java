@@ -9,6 +9,8 @@
  *       through {@code TableAccess} to the {@code LockTable} and a {@code WriteSet}.
  *   <li>Committing: {@code Committer}; across shards, {@code Coordinator} and {@code
  *       Participation}.
+ *   <li>Outliving the term: {@code Succession} has {@code Saves} log open transactions, and their
+ *       {@code Lineage} says whether a gateway may go on with one.
  *   <li>Switching a schema: {@code Switches} and {@code Readiness} up to the vote; then an {@code
  *       Attempt}, with its {@code FitCheck}; and {@code Retranslation} for open transactions.
  * </ul>

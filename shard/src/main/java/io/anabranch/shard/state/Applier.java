@@ -52,8 +52,8 @@ public final class Applier {
       case ShardCommand.Lease lease -> {
         return lease(batch, lease.lease());
       }
-      case ShardCommand.Prepare prepare ->
-          state.prepared().put(batch, prepare.transaction(), prepare.prepared());
+      case ShardCommand.Prepare prepare -> prepare(batch, prepare);
+      case ShardCommand.Save save -> save(batch, save);
       case ShardCommand.Conclude conclude -> conclude(batch, index, conclude);
       case ShardCommand.Forget forget -> forget(batch, forget);
       case ShardCommand.Mark mark -> mark(batch, mark);
@@ -66,7 +66,21 @@ public final class Applier {
     return index;
   }
 
+  private void save(Batch batch, ShardCommand.Save save) {
+    if (save.saved() == null) {
+      state.saved().remove(batch, save.transaction());
+    } else {
+      state.saved().put(batch, save.transaction(), save.saved());
+    }
+  }
+
+  private void prepare(Batch batch, ShardCommand.Prepare prepare) {
+    state.saved().remove(batch, prepare.transaction());
+    state.prepared().put(batch, prepare.transaction(), prepare.prepared());
+  }
+
   private long commit(Batch batch, long index, ShardCommand.Commit commit) {
+    state.saved().remove(batch, commit.transaction());
     if (role.database(commit.database()) == null && !commit.changes().isEmpty()) {
       return DROPPED;
     }

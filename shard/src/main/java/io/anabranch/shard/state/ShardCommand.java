@@ -43,6 +43,10 @@ public sealed interface ShardCommand {
   /** Promises to commit if the deciding shard does. */
   record Prepare(TransactionId transaction, Prepared prepared) implements Transactional {}
 
+  /** Replaces or erases the copy of an open transaction. Its commit or prepare erases it too. */
+  record Save(TransactionId transaction, @Nullable SavedTransaction saved)
+      implements Transactional {}
+
   /** Commits or aborts a prepared transaction, as the deciding shard said. */
   record Conclude(TransactionId transaction, boolean commit, long epochMillis)
       implements Transactional {}

@@ -29,6 +29,8 @@ public final class ShardState {
   private final MetaTable<Slot, Receipt> receipts = new MetaTable<>('o', Slot.class, Receipt.class);
   private final MetaTable<TransactionId, Prepared> prepared =
       new MetaTable<>('p', TransactionId.class, Prepared.class);
+  private final MetaTable<TransactionId, SavedTransaction> saved =
+      new MetaTable<>('t', TransactionId.class, SavedTransaction.class);
   private final MetaTable<TransactionId, Decision> decisions =
       new MetaTable<>('d', TransactionId.class, Decision.class);
   private final MetaTable<DatabaseId, SwitchRecord> switches =
@@ -40,7 +42,7 @@ public final class ShardState {
   private final MetaTable<Only, Long> forgotten = new MetaTable<>('f', Only.class, Long.class);
 
   public void load(StoreReader store) {
-    List.of(receipts, prepared, decisions, switches, counters, marker, notice, forgotten)
+    List.of(receipts, prepared, saved, decisions, switches, counters, marker, notice, forgotten)
         .forEach(table -> table.load(store));
   }
 
@@ -50,6 +52,10 @@ public final class ShardState {
 
   public MetaTable<TransactionId, Prepared> prepared() {
     return prepared;
+  }
+
+  public MetaTable<TransactionId, SavedTransaction> saved() {
+    return saved;
   }
 
   public MetaTable<TransactionId, Decision> decisions() {

@@ -116,7 +116,11 @@ final class SwitchApplier {
     return present.swapped(
         swap.longestBlockMicros(),
         new History(
-            swap.switchId(), swap.attempt(), position, rewrittenAfter(present.history(), plan)));
+            swap.switchId(),
+            swap.attempt(),
+            position,
+            plan,
+            rewrittenAfter(present.history(), plan)));
   }
 
   private static Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan) {

@@ -38,7 +38,7 @@ public record SwitchRecord(
           Decision.OPEN,
           0,
           0,
-          new History(-1, NO_ATTEMPT, 0, Map.of()));
+          new History(-1, NO_ATTEMPT, 0, null, Map.of()));
 
   /** The decision records of all attempts: at most one commits, and the others are aborted. */
   public record Decision(long committed, long abortedThrough) {
@@ -48,10 +48,15 @@ public record SwitchRecord(
   /**
    * What outlasts a switch: the last one that swapped.
    *
+   * @param plan for the transactions that were saved before it
    * @param rewrittenAt the schema version that last rewrote each table's values
    */
   public record History(
-      long switchId, long attempt, long position, Map<TableId, Long> rewrittenAt) {}
+      long switchId,
+      long attempt,
+      long position,
+      @Nullable SwitchPlan plan,
+      Map<TableId, Long> rewrittenAt) {}
 
   public boolean active() {
     return plan != null;

@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries changes of rows through a schema change. It is for one thread. */
 public final class Translation {
+  private final SchemaChange change;
   private final Map<TableId, Altered> altered = new HashMap<>();
   private final Set<TableId> dropped = new HashSet<>();
   private final Map<TableId, Translator> translators = new HashMap<>();
 
   public Translation(SchemaChange change) {
+    this.change = change;
     for (TableChange table : change.tables()) {
       switch (table) {
         case Altered alteration -> altered.put(alteration.before().id(), alteration);
@@ -34,6 +36,10 @@ public final class Translation {
         case TableChange.Created _ -> {}
       }
     }
+  }
+
+  public SchemaChange change() {
+    return change;
   }
 
   /** Returns how the table is altered, or null if it is dropped or untouched. */

@@ -33,6 +33,27 @@ class DiskWatchTest {
   }
 
   @Test
+  void aFullLeaderLeavesCommitsToItsSuccessorUntilItIsClearThatThereIsNone() {
+    disks.look(0);
+    assertThat(disks.admits(100, false)).isFalse();
+    assertThat(disks.successorAdmits(false)).isTrue();
+
+    for (int look = 0; look < 4; look++) {
+      disks.look(0);
+    }
+    assertThat(disks.successorAdmits(false)).isFalse();
+  }
+
+  @Test
+  void noSuccessorTakesWritesWhileAMajorityIsShort() {
+    disks.look(0);
+    disks.peerIsShort(PEER);
+
+    assertThat(disks.successorAdmits(false)).isFalse();
+    assertThat(disks.successorAdmits(true)).isTrue();
+  }
+
+  @Test
   void nothingMayTakeTheLeaderBelowItsFloor() {
     disks.look(DiskWatch.FLOOR_BYTES + 1000);
 

@@ -20,10 +20,14 @@ final class Application {
   /** The promise is 300 ms of waiting. The write's own round trips come on top. */
   private static final Duration LONGEST_WRITE = Duration.ofMillis(330);
 
+  private static final List<String> OVERTAKEN =
+      List.of("its primary key changed", "were rewritten after");
+
   private final World world;
   private final Client client;
   private final Ledger ledger;
   private final Scheduler director;
+  private final Exposure exposure;
   private final boolean productionIsSpared;
   private final Duration longestPause;
   private final List<CompletableFuture<?>> users = new ArrayList<>();
@@ -31,13 +35,13 @@ final class Application {
   private boolean merged;
   private boolean stopping;
 
-  Application(
-      World world, Client client, Ledger ledger, Scheduler director, boolean productionIsSpared) {
+  Application(World world, Client client, Ledger ledger, Scheduler director, Exposure exposure) {
     this.world = world;
     this.client = client;
     this.ledger = ledger;
     this.director = director;
-    this.productionIsSpared = productionIsSpared;
+    this.exposure = exposure;
+    productionIsSpared = exposure == Exposure.NONE;
     longestPause = world.pick(List.of(Duration.ofMillis(100), Duration.ofMillis(500)));
   }
 
@@ -124,11 +128,15 @@ final class Application {
           connection.idle(Duration.ofSeconds(1));
         }
       });
+      commit(connection, transfer, "COMMIT");
     } catch (SqlConnection.Failure e) {
+      world.check(
+          exposure == Exposure.ALL || OVERTAKEN.stream().anyMatch(e.getMessage()::contains),
+          "a transaction outlives handovers, and swaps that keep its keys and values",
+          e);
       connection.sql.run("ROLLBACK");
       throw e;
     }
-    commit(connection, transfer, "COMMIT");
     world.count(transfer.positions.size() > 1 ? "cross-shard commit" : "transaction");
     if (world.chance(0.5)) {
       note(connection, Ledger.PRODUCTION);

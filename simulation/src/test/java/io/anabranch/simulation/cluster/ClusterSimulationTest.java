@@ -1,10 +1,10 @@
 package io.anabranch.simulation.cluster;
 
 import io.anabranch.branching.production.LogRetention;
-import io.anabranch.net.NodeKind;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.World;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,6 +14,15 @@ import org.junit.jupiter.api.Test;
 class ClusterSimulationTest {
   private static final int SEEDS_PER_CORE = 64;
   private static final Duration FAULTS_LAST = Duration.ofSeconds(20);
+  private static final List<Exposure> EXPOSURES =
+      List.of(
+          Exposure.NONE,
+          Exposure.NONE,
+          Exposure.HANDOVERS,
+          Exposure.ALL,
+          Exposure.ALL,
+          Exposure.ALL,
+          Exposure.ALL);
 
   @Test
   void keepsEveryPromiseUnderFaults() {
@@ -25,6 +34,7 @@ class ClusterSimulationTest {
         "paused branch",
         "merge after an aborted swap",
         "cancelled merge",
+        "handover of production",
         "fault at switch",
         "fault at commit",
         "fault at cut",
@@ -39,20 +49,12 @@ class ClusterSimulationTest {
       world.run(
           Duration.ofMinutes(3),
           director -> {
-            // With production itself spared, nothing excuses a slow or failed write.
-            boolean productionIsSpared = world.chance(0.3);
+            Exposure exposure = world.pick(EXPOSURES);
             var client = new Client(world, cluster, director);
             var ledger = new Ledger(world);
-            var application = new Application(world, client, ledger, director, productionIsSpared);
+            var application = new Application(world, client, ledger, director, exposure);
             var developer = new Developer(world, client, ledger, application, director);
-            var faults =
-                new Faults(
-                    world,
-                    cluster,
-                    machine ->
-                        !productionIsSpared
-                            || (machine.kind != NodeKind.PRODUCTION_SHARD
-                                && machine.kind != NodeKind.PRODUCTION_GATEWAY));
+            var faults = new Faults(world, cluster, exposure);
             developer.createTables();
             application.start();
             director.launch("faults", () -> faults.run(director, FAULTS_LAST));

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Crashes, pauses and cuts off machines: at random moments, and at the steps of each protocol. */
 final class Faults {
@@ -26,15 +25,20 @@ final class Faults {
 
   private final World world;
   private final Cluster cluster;
+  private final Exposure exposure;
   private final List<Machine> targets;
   private final Map<String, Integer> strikesLeft = new HashMap<>();
   private final Set<NodeKind> lostADisk = EnumSet.noneOf(NodeKind.class);
   private boolean over;
 
-  Faults(World world, Cluster cluster, Predicate<Machine> exposed) {
+  Faults(World world, Cluster cluster, Exposure exposure) {
+    this.exposure = exposure;
     this.world = world;
     this.cluster = cluster;
-    targets = cluster.machines().stream().filter(exposed).toList();
+    targets =
+        cluster.machines().stream()
+            .filter(machine -> exposure == Exposure.ALL || !servesProduction(machine))
+            .toList();
   }
 
   void run(Scheduler director, Duration length) {
@@ -42,6 +46,9 @@ final class Faults {
     Duration calm =
         world.pick(List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(10)));
     world.after(length, this::stop);
+    if (exposure == Exposure.HANDOVERS) {
+      keepHandingOver();
+    }
     while (true) {
       director.sleep(world.between(Duration.ofMillis(100), calm));
       if (over) {
@@ -67,6 +74,23 @@ final class Faults {
 
   void stop() {
     over = true;
+  }
+
+  private static boolean servesProduction(Machine machine) {
+    return machine.kind == NodeKind.PRODUCTION_SHARD || machine.kind == NodeKind.PRODUCTION_GATEWAY;
+  }
+
+  private void keepHandingOver() {
+    if (!over) {
+      world.count("handover of production");
+      moveLeaders(
+          world.pick(
+              cluster.machines().stream()
+                  .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
+                  .toList()));
+      world.after(
+          world.between(Duration.ofMillis(20), Duration.ofMillis(500)), this::keepHandingOver);
+    }
   }
 
   /** Each run picks a few steps, and strikes at some of the times that they are reached. */

@@ -4,6 +4,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftTuning;
 import io.anabranch.simulation.SimulatedDisk;
 import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.SimulatedProcess;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One machine of a group: what outlives its processes. */
 final class Member {
@@ -31,6 +33,7 @@ final class Member {
   SimulatedProcess process;
   HashMachine machine;
   State durable = State.EMPTY;
+  Duration longestDowntime = Duration.ofSeconds(3);
   boolean writing = true;
   boolean needsInstall;
   boolean stoppedCleanly;
@@ -48,6 +51,26 @@ final class Member {
     images.add(new Image(disk.image(), durable));
   }
 
+  /** Makes the members of a group, with limits drawn at random. */
+  static List<Member> group(World world, SimulatedNetwork network, History history, int size) {
+    var ids = IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList();
+    var tuning =
+        new RaftTuning(
+            world.pick(List.of(64, 256)),
+            world.pick(List.of(512, 2048)),
+            world.pick(List.of(0L, 4096L)),
+            world.pick(List.of(512L, 8192L)));
+    NodeId preferred = world.chance(0.5) ? world.pick(ids) : null;
+    return ids.stream()
+        .map(id ->
+            new Member(
+                world,
+                network,
+                history,
+                new RaftConfig(world.folder().resolve(id.name()), 0, id, ids, preferred, tuning)))
+        .toList();
+  }
+
   void start() {
     needsInstall = false;
     whileDown.run();
@@ -55,8 +78,8 @@ final class Member {
 
     process = new SimulatedProcess(world, id + "." + lives++);
     process.stallWithChance(writing ? world.pick(List.of(0.0, 0.001, 0.01)) : 0);
-    process.onCrash(() ->
-        world.after(world.between(Duration.ofMillis(1), Duration.ofSeconds(3)), this::restart));
+    process.onCrash(
+        () -> world.after(world.between(Duration.ofMillis(1), longestDowntime), this::restart));
     machine = new HashMachine(world, history, this, process);
     stoppedCleanly = false;
     try {
@@ -79,13 +102,13 @@ final class Member {
   }
 
   void stopCleanly() {
-    stoppedCleanly = true;
     SimulatedProcess stopping = process;
     RaftGroup<Long> group = machine.group();
     stopping.launch(
         "stop",
         () -> {
           group.close();
+          stoppedCleanly = true;
           world.count("clean stop");
           stopping.crash();
         });
@@ -135,7 +158,6 @@ final class Member {
     whileDown =
         () -> {
           loss.run();
-          stoppedCleanly = false;
           markLoss();
         };
     if (world.chance(0.3)) {
@@ -146,6 +168,7 @@ final class Member {
   }
 
   private void markLoss() {
+    stoppedCleanly = false;
     wholeAtLength = history.length() + 1;
   }
 

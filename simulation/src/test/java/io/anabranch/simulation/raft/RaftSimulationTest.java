@@ -1,10 +1,7 @@
 package io.anabranch.simulation.raft;
 
 import io.anabranch.base.Scheduler;
-import io.anabranch.net.NodeId;
-import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftStatus;
-import io.anabranch.raft.RaftTuning;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.World;
@@ -13,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** One Raft group under every fault that it promises to survive, and then left to recover. */
@@ -44,27 +40,7 @@ class RaftSimulationTest {
       this.world = world;
       network = new SimulatedNetwork(world);
       history = new History(world);
-      var ids =
-          IntStream.range(0, world.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5)))
-              .mapToObj(i -> new NodeId("n" + i))
-              .toList();
-      var tuning =
-          new RaftTuning(
-              world.pick(List.of(64, 256)),
-              world.pick(List.of(512, 2048)),
-              world.pick(List.of(0L, 4096L)),
-              world.pick(List.of(512L, 8192L)));
-      NodeId preferred = world.chance(0.5) ? world.pick(ids) : null;
-      members =
-          ids.stream()
-              .map(id ->
-                  new Member(
-                      world,
-                      network,
-                      history,
-                      new RaftConfig(
-                          world.folder().resolve(id.name()), 0, id, ids, preferred, tuning)))
-              .toList();
+      members = Member.group(world, network, history, world.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5)));
     }
 
     void play(Scheduler director) {

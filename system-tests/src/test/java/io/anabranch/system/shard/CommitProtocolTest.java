@@ -91,11 +91,13 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
-  void anOpenTransactionDiesWithItsLeaderOnEveryShard() {
+  void aTransactionWhoseLastStepDiesWithItsLeaderFailsOnEveryShard() {
     Transaction transaction = session.begin();
     t.set(0, 1, "v", "0").count(transaction);
+    NodeId old = shards.leader(1);
+    shards.lose((from, to) -> from.equals(old) && between(1, 1, from, to));
     t.set(1, 1, "v", "0").count(transaction);
-    shards.changeLeader(1);
+    shards.loseLeader(1);
 
     assertThat(stateOf(transaction::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(t.lock(0, 1).rows(session)).containsExactly("1|10");

@@ -119,7 +119,16 @@ final class Shards implements AutoCloseable {
     lose((_, _) -> false);
   }
 
-  /** Moves a shard's leadership, which loses whatever the leader held in memory. */
+  /** Cuts a shard's leader off, without warning, until another leads. */
+  void loseLeader(int shard) {
+    NodeId old = leader(shard);
+    isolate(old);
+    until(() -> !leader(shard).equals(old));
+    heal();
+    until(() -> status(old).role() == RaftStatus.Role.FOLLOWER && status(old).caughtUp());
+  }
+
+  /** Has a shard's leader hand over. */
   void changeLeader(int shard) {
     NodeId old = leader(shard);
     until(() -> {

@@ -1,0 +1,180 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.SqlState;
+import io.anabranch.net.NodeId;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.Transaction;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Open transactions go on under the next leader, with their writes, locks and savepoints. */
+class SavedTransactionsTest extends ShardsTest {
+  private static final String WIDEN =
+      "ALTER TABLE t ALTER v TYPE bigint, ADD twice bigint GENERATED ALWAYS AS (v * 2) STORED";
+
+  @Test
+  void handoversKeepWritesLocksAndSavepoints() {
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "v + 1").count(transaction);
+    t.delete(1, 1).count(transaction);
+    t.lock(1, 2).count(transaction);
+    int savepoint = transaction.mark();
+    t.set(0, 2, "v", "0").count(transaction);
+    for (int shard : List.of(0, 1, 0, 1)) {
+      shards.changeLeader(shard);
+    }
+
+    Session other = shards.session();
+    assertThat(stateOf(() -> t.lock(1, 2).count(other))).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
+    assertThat(t.scan(0).rows(other)).containsExactly("1|10", "2|20");
+    assertThat(t.scan(0).rows(transaction)).containsExactly("1|11", "2|0");
+    transaction.rollbackTo(savepoint);
+    shards.changeLeader(0);
+    assertThat(t.set(0, 2, "v", "v + 2").rows(other)).containsExactly("22");
+    transaction.commit();
+
+    assertThat(t.scan(0).rows(other)).containsExactly("1|11", "2|22");
+    assertThat(t.scan(1).rows(other)).containsExactly("2|20");
+  }
+
+  @Test
+  void busyTransactionsOnOneRowNeitherFailNorRepeatAStep() {
+    var stop = new AtomicBoolean();
+    List<CompletableFuture<Integer>> writers =
+        IntStream.range(0, 6)
+            .mapToObj(writer -> shards.spawn(() -> incrementUntil(stop, 1 + writer % 2)))
+            .toList();
+    for (int round = 0; round < 20; round++) {
+      shards.changeLeader(round % Shards.COUNT);
+    }
+    stop.set(true);
+
+    int commits = writers.stream().mapToInt(CompletableFuture::join).sum();
+    assertThat(commits).isPositive();
+    assertThat(total(0)).isEqualTo(30 + 2 * commits);
+    assertThat(total(1)).isEqualTo(30 + commits);
+  }
+
+  @Test
+  void aUniqueValueStaysTaken() {
+    shards.alter("CREATE UNIQUE INDEX ON t (k, v)");
+    TestTable table = shards.table("t");
+    Transaction transaction = session.begin();
+    table.insert(0, 3, 30).count(transaction);
+    shards.changeLeader(0);
+
+    assertThat(stateOf(() -> table.insert(0, 4, 30).count(transaction)))
+        .isEqualTo(SqlState.UNIQUE_VIOLATION);
+    var rival = shards.spawn(() -> table.insert(0, 5, 30).count(shards.session()));
+    untilWaiting(0, 1);
+    transaction.commit();
+    assertThat(stateOf(rival::join)).isEqualTo(SqlState.UNIQUE_VIOLATION);
+  }
+
+  @Test
+  void aTransactionRidesThroughSwapsAndHandoversInTurn() {
+    Transaction transaction = session.begin();
+    t.insert(0, 3, 30).count(transaction);
+    t.set(1, 1, "v", "11").count(transaction);
+    shards.changeLeader(0);
+    shards.alter(WIDEN);
+    shards.changeLeader(0);
+    shards.build("ALTER TABLE t ADD more int DEFAULT 7");
+    shards.arm(1);
+    shards.decide(1, Outcome.COMMIT);
+    shards.changeLeader(1);
+    shards.until(() -> shards.phases().stream().allMatch(phase -> phase == Phase.SWAPPED));
+    shards.changeLeader(1);
+    transaction.commit();
+
+    assertThat(shards.table("t").get(0, 3).rows(session)).containsExactly("3|30|60|7");
+    assertThat(shards.table("t").get(1, 1).rows(session)).containsExactly("1|11|22|7");
+  }
+
+  @Test
+  void anIdleTransactionOutlivesALeaderThatIsLost() {
+    Transaction transaction = session.begin();
+    runAndIdle(t.set(0, 1, "v", "v + 1"), transaction);
+    shards.loseLeader(0);
+
+    assertThat(t.set(0, 1, "v", "v + 1").rows(transaction)).containsExactly("12");
+    transaction.commit();
+    assertThat(t.get(0, 1).rows(session)).containsExactly("1|12");
+  }
+
+  @Test
+  void aCopyThatLacksTheLastStepCannotCommit() {
+    Transaction transaction = session.begin();
+    runAndIdle(t.set(0, 1, "v", "11"), transaction);
+    NodeId old = shards.leader(0);
+    shards.lose((from, to) -> from.equals(old) && between(0, 0, from, to));
+    t.set(0, 2, "v", "21").count(transaction);
+    shards.loseLeader(0);
+
+    assertThat(stateOf(transaction::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(t.lock(0, 1).rows(session)).containsExactly("1|10");
+    assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
+  }
+
+  @Test
+  void aTransactionThatEndedDoesNotComeBack() {
+    Transaction committed = session.begin();
+    Transaction rolledBack = shards.session().begin();
+    t.set(0, 1, "v", "11").count(committed);
+    t.set(0, 2, "v", "21").count(rolledBack);
+    shards.changeLeader(0);
+    committed.commit();
+    rolledBack.rollback();
+    shards.loseLeader(0);
+
+    assertThat(t.lock(0, 1).rows(session)).containsExactly("1|11");
+    assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
+  }
+
+  @Test
+  void aHeavyTransactionThatDoesNotEndIsSavedAfterAll() {
+    Transaction transaction = session.begin();
+    t.insertAll(0, IntStream.rangeClosed(3, 30_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
+        .count(transaction);
+    shards.stop(shards.leader(0));
+    transaction.commit();
+
+    assertThat(t.scan(0).rows(session).size()).isEqualTo(30_000);
+  }
+
+  private int incrementUntil(AtomicBoolean stop, int id) {
+    Session own = shards.session();
+    int commits = 0;
+    for (; !stop.get(); commits++) {
+      Transaction transaction = own.begin();
+      for (int shard : List.of(0, 1, 0)) {
+        t.set(shard, id, "v", "v + 1").count(transaction);
+      }
+      transaction.commit();
+    }
+    return commits;
+  }
+
+  private int total(int shard) {
+    return t.scan(shard).rows(session).stream()
+        .mapToInt(row -> Integer.parseInt(row.substring(row.indexOf('|') + 1)))
+        .sum();
+  }
+
+  /** Waits until shard 0 has saved the transaction, which is all that it has to log. */
+  private void runAndIdle(TestTable.Statement statement, Transaction transaction) {
+    NodeId leader = shards.leader(0);
+    shards.scheduler.sleep(Duration.ofMillis(200));
+    long before = shards.status(leader).lastIndex();
+    statement.count(transaction);
+    shards.until(() -> shards.status(leader).commitIndex() > before);
+  }
+}
