@@ -29,6 +29,11 @@ such inserts wait. At `COMMIT` the gateway computes their rows and checks every 
 no other rows. Then it applies the DDL and writes them. Bad data leaves nothing behind. A crash between the two steps leaves an empty
 table, and the client is told that the outcome is unknown.
 
+At first any error in the second step did that, even a change of one shard's leader or a statement timeout. Now the gateway repeats the
+inserts when it knows that they were lost, and ignores cancels once the DDL stands. That leaves the gateway's own death and a shard
+without a majority. Closing those needs the rows inside the switch's log entry, on production, in the change log and on branches,
+and is not built.
+
 ## The history table
 
 It is rows, so a merge leaves production's copy without the new migrations, and the next branch would run them again. Carrying the rows

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
@@ -29,6 +30,7 @@ final class PendingDdl {
   private static final long UNISSUED_IDS = 1 << 30;
 
   private static final int MOST_BYTES = 1 << 20;
+  private static final int TRIES = 8;
 
   private final Session session;
   private long bytes;
@@ -124,16 +126,40 @@ final class PendingDdl {
       SeedCheck.run(preview(), waiting);
     }
     clear();
-    session.services().schemaChanges().apply(session, texts);
     try {
-      waiting.forEach(Seed::insert);
-      session.work().commitRows();
+      session.services().schemaChanges().apply(session, texts);
     } catch (SqlException e) {
-      throw new SqlException(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "the schema was changed, but the rows of its new tables may not have been inserted",
-          e.getMessage(),
-          null);
+      throw e.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN && !waiting.isEmpty()
+          ? new SqlException(
+              e.state(),
+              e.getMessage(),
+              "The rows of its new tables were not inserted.",
+              "If the tables appear, insert the rows again.")
+          : e;
+    }
+    // The DDL stands now, so a cancel or a timeout could only leave the new tables empty.
+    session.cancellation().finish();
+    insert(waiting);
+  }
+
+  /** Commits the rows, and tries again when the shards are sure to have lost them. */
+  private void insert(List<Seed> waiting) {
+    for (int tries = 1; ; tries++) {
+      try {
+        waiting.forEach(Seed::insert);
+        Failpoints.reach("ddl.rows-inserted");
+        session.work().commitRows();
+        return;
+      } catch (SqlException e) {
+        if (tries == TRIES || e.state() != SqlState.SERIALIZATION_FAILURE) {
+          throw new SqlException(
+              SqlState.STATEMENT_COMPLETION_UNKNOWN,
+              "the schema was changed, but the rows of its new tables may not have been inserted",
+              e.getMessage(),
+              "Look at the new tables: they hold all of the transaction's rows or none. If none, insert them again.");
+        }
+        session.work().endTransaction();
+      }
     }
   }
 

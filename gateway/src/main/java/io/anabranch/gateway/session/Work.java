@@ -292,7 +292,7 @@ public final class Work {
     shards.lockTimeout(settings.lockTimeout());
   }
 
-  private void endTransaction() {
+  void endTransaction() {
     Transaction ending = transaction;
     transaction = null;
     if (ending != null) {
