@@ -28,12 +28,13 @@ public record Index(
 
   /** Returns the index with each of its expressions replaced. */
   public Index map(UnaryOperator<Expr> change) {
+    // PostgreSQL too reports a mistake in the predicate before one in a part.
+    Expr condition = predicate == null ? null : change.apply(predicate);
     List<Part> changed =
         parts.stream()
             .map(part -> new Part(change.apply(part.value()), part.descending(), part.nullsFirst()))
             .toList();
-    return new Index(
-        id, name, changed, predicate == null ? null : change.apply(predicate), unique, constraint);
+    return new Index(id, name, changed, condition, unique, constraint);
   }
 
   /** Returns the parts' values, then the predicate. */

@@ -31,6 +31,10 @@ final class DateTimeText {
               "(?<year>\\d{4})[- ](?<month>" + MONTH_NAME + ")[- ](?<day>\\d\\d?)")
           .map(date -> Pattern.compile(date + REST))
           .toList();
+
+  /** PostgreSQL takes a lone short number for a month, and checks it before it misses the rest. */
+  private static final Pattern LONE_BAD_MONTH = Pattern.compile("0+|1[3-9]|[2-9]\\d");
+
   private static final int MAX_LENGTH = 128;
   private static final int MAX_ZONE_HOUR = 15;
 
@@ -98,7 +102,10 @@ final class DateTimeText {
                 .map(form -> form.matcher(lower))
                 .filter(form -> lower.length() <= MAX_LENGTH && form.matches())
                 .findFirst()
-                .orElseThrow(() -> invalid(kind, text));
+                .orElseThrow(() ->
+                    LONE_BAD_MONTH.matcher(lower).matches()
+                        ? DateTimes.fieldOutOfRange()
+                        : invalid(kind, text));
         boolean beforeChrist =
             "bc".equals(fields.group("era")) || "bc".equals(fields.group("lastEra"));
         long date =

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
@@ -151,6 +152,7 @@ final class ColumnEdits {
     if (old.id().equals(table.shardKey)) {
       ShardKeys.requireSameShards(old, column.type(), widens);
     }
+    Expr defaultValue = Retyping.defaultOf(old, column.type());
     // PostgreSQL refuses even a widening here, which would make the order of two edits matter.
     if (!widens && !table.generatedFrom(old.id()).isEmpty()) {
       throw new SqlException(
@@ -159,7 +161,7 @@ final class ColumnEdits {
           "Column \"" + old.name() + "\" can only be widened.",
           null);
     }
-    table.replace(column.withDefault(Retyping.defaultOf(old, column.type())));
+    table.replace(column.withDefault(defaultValue));
   }
 
   /** Types again the expressions that read the columns whose types this statement changed. */
@@ -173,10 +175,14 @@ final class ColumnEdits {
       if (column.generated() != null
           && (retyped.containsKey(column.id())
               || !Collections.disjoint(Exprs.columns(column.generated()), retyped.keySet()))) {
-        Expr generated =
-            StoredExpressions.requireImmutable(
-                Retyping.rebindAssigned(column.generated(), retyped, column),
-                "generation expression");
+        Expr generated = Retyping.rebindAssigned(column.generated(), retyped, column);
+        // PostgreSQL allows it, and is left with a column that CREATE TABLE would refuse.
+        if (Exprs.volatility(generated) != Volatility.IMMUTABLE) {
+          throw SqlException.unsupported(
+              "a new type that makes generated column \""
+                  + column.name()
+                  + "\" depend on the session's settings");
+        }
         table.replace(column.withGenerated(generated));
         table.values.put(column.id(), Exprs.substitute(generated, table.values));
       }
