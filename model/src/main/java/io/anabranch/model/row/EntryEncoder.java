@@ -3,7 +3,6 @@ package io.anabranch.model.row;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
@@ -48,13 +47,7 @@ public final class EntryEncoder {
         parts.stream()
             .map(part -> Evaluator.compile(part.value(), layout))
             .toArray(Evaluator[]::new);
-    fields =
-        parts.stream()
-            .mapToInt(part ->
-                Exprs.storedColumn(part.value())
-                    .map(column -> RowCodec.fieldOf(layout, column))
-                    .orElse(-1))
-            .toArray();
+    fields = parts.stream().mapToInt(part -> RowCodec.storedField(layout, part.value())).toArray();
   }
 
   /**

@@ -2,6 +2,8 @@ package io.anabranch.model.row;
 
 import com.google.common.base.Preconditions;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
@@ -31,6 +33,11 @@ public final class RowCodec {
       }
     }
     throw new IllegalArgumentException(column + " is not in " + layout);
+  }
+
+  /** Returns the field that holds an expression's value as it is, or -1 if it must be computed. */
+  public static int storedField(Layout layout, Expr expr) {
+    return Exprs.storedColumn(expr).map(column -> fieldOf(layout, column)).orElse(-1);
   }
 
   public Layout layout() {

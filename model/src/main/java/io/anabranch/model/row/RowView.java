@@ -19,7 +19,11 @@ public final class RowView {
   private byte[] bytes = Bytes.EMPTY.array();
 
   public RowView(Layout layout) {
-    lengths = new int[layout.fields().size()];
+    this(layout.fields().size());
+  }
+
+  public RowView(int fields) {
+    lengths = new int[fields];
     starts = new int[lengths.length + 1];
   }
 

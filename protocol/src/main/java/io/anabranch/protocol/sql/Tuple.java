@@ -1,38 +1,40 @@
 package io.anabranch.protocol.sql;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.Buffer;
+import io.anabranch.model.row.RowFormat;
+import io.anabranch.model.row.RowView;
 import io.anabranch.model.type.Type;
-import io.anabranch.model.type.Values;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Values in their stored encoding, whose types both sides know from the plan. */
-public record Tuple(List<@Nullable Bytes> values) {
+/**
+ * Some values, laid out as a stored row, so that a table's fields are copied into it as they are.
+ */
+public record Tuple(Bytes row) {
+  private static final int OVERHEAD_BYTES = 72;
+
   public static Tuple of(List<Type> types, List<@Nullable Object> values) {
-    var encoded = new ArrayList<@Nullable Bytes>(types.size());
+    Buffer out = new Buffer();
+    RowFormat.begin(out);
     for (int i = 0; i < types.size(); i++) {
-      Object value = values.get(i);
-      encoded.add(value == null ? null : Values.encode(types.get(i), value));
+      RowFormat.put(types.get(i), values.get(i), out);
     }
-    return new Tuple(encoded);
+    return new Tuple(out.toBytes());
   }
 
   public List<@Nullable Object> decode(List<Type> types) {
+    RowView view = new RowView(types.size()).wrap(row);
     var decoded = new ArrayList<@Nullable Object>(types.size());
     for (int i = 0; i < types.size(); i++) {
-      Bytes value = values.get(i);
-      decoded.add(value == null ? null : Values.decode(types.get(i), value));
+      decoded.add(view.get(i, types.get(i)));
     }
     return decoded;
   }
 
-  /** Returns roughly the memory that it takes, so that rows of no or tiny values count too. */
+  /** Returns about how much heap it takes. */
   public int weight() {
-    int bytes = 48;
-    for (Bytes value : values) {
-      bytes += value == null ? 4 : 36 + value.length();
-    }
-    return bytes;
+    return OVERHEAD_BYTES + row.length();
   }
 }

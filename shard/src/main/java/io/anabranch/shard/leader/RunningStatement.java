@@ -174,13 +174,7 @@ final class RunningStatement {
       locksBeforeItem = transaction.locks.size();
     }
     if (scan != null && scan.hasMore() && !rows.satisfied()) {
-      after(
-          term.onLoop(scan.next()),
-          slice ->
-              take(
-                  slice.results().stream()
-                      .map(key -> Objects.requireNonNull(key.values().getFirst()))
-                      .toList()));
+      after(term.onLoop(scan.next()), slice -> take(slice.candidates()));
     } else {
       finish(rows.result(misfits));
     }

@@ -5,7 +5,9 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowFormat;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
@@ -30,6 +32,10 @@ public final class CompiledPlan {
   private final @Nullable Source source;
   private final @Nullable Evaluator condition;
   private final List<Evaluator> output;
+
+  /** For each output, the field that holds it as it is, or -1 if it must be computed. */
+  private final int[] outputFields;
+
   private final List<Type> resultTypes;
   private final List<Evaluator> keys;
   private final List<Evaluator> aggregated;
@@ -102,6 +108,8 @@ public final class CompiledPlan {
     this.condition =
         parts.condition() == null ? null : Evaluator.compile(parts.condition(), layout);
     this.output = compile(parts.output(), layout);
+    this.outputFields =
+        parts.output().stream().mapToInt(value -> RowCodec.storedField(layout, value)).toArray();
     this.assignsShardKey =
         parts.assignments().stream().anyMatch(set -> set.column().equals(rules.table().shardKey()));
     this.resultTypes = definition.operation().resultTypes();
@@ -150,7 +158,16 @@ public final class CompiledPlan {
   }
 
   public Tuple output(Frame frame) {
-    return Tuple.of(resultTypes, evaluate(output, frame));
+    Buffer out = new Buffer();
+    RowFormat.begin(out);
+    for (int i = 0; i < outputFields.length; i++) {
+      if (outputFields[i] >= 0) {
+        frame.view().copyFields(outputFields[i], outputFields[i], out);
+      } else {
+        RowFormat.put(resultTypes.get(i), output.get(i).evaluate(frame), out);
+      }
+    }
+    return new Tuple(out.toBytes());
   }
 
   /** Returns the row, which must be the frame's, after the assignments. */

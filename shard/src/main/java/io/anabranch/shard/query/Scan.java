@@ -2,12 +2,14 @@ package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.role.TableReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
@@ -25,9 +27,17 @@ public final class Scan implements AutoCloseable {
   private static final int ROW_COST_BYTES = 64;
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
   private static final int ROWS_PER_CLOCK_READ = 8;
+  private static final List<Type> CANDIDATE = List.of(Type.of(Type.Kind.BYTEA));
 
   /** The results of one slice. */
-  public record Slice(List<Tuple> results, boolean more) {}
+  public record Slice(List<Tuple> results, boolean more) {
+    /** Returns the keys that the scan of an operation that locks has found. */
+    public List<Bytes> candidates() {
+      return results.stream()
+          .map(key -> (Bytes) Objects.requireNonNull(key.decode(CANDIDATE).getFirst()))
+          .toList();
+    }
+  }
 
   private final CompiledPlan plan;
   private final Frame frame;
@@ -95,7 +105,7 @@ public final class Scan implements AutoCloseable {
     long wanted = limited && !locks ? arguments.limit() : Long.MAX_VALUE;
     BiFunction<Frame, Bytes, Tuple> result =
         locks
-            ? (frame, row) -> new Tuple(List.of(plan.codec().key(row)))
+            ? (frame, row) -> Tuple.of(CANDIDATE, List.of(plan.codec().key(row)))
             : (frame, row) -> plan.output(frame);
     if (plan.operation() instanceof Operation.Select select && !select.order().isEmpty()) {
       return new SortingSink(plan, select.order(), result, wanted, memory);
