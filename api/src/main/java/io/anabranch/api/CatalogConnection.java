@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +35,16 @@ final class CatalogConnection {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private final List<URI> servers;
   private final String token;
-  private final @Nullable SSLContext tls;
+
+  /** A connection is used again only with the very same factory, and a handshake is costly. */
+  private final @Nullable SSLSocketFactory tls;
+
   private final AtomicInteger preferred = new AtomicInteger();
 
   CatalogConnection(List<URI> servers, String token, @Nullable SSLContext tls) {
     this.servers = List.copyOf(servers);
     this.token = token;
-    this.tls = tls;
+    this.tls = tls == null ? null : tls.getSocketFactory();
   }
 
   /** Repeats the request, under one id, until a replica answers or the patience is used up. */
@@ -81,7 +85,7 @@ final class CatalogConnection {
       throws IOException {
     var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && http instanceof HttpsURLConnection https) {
-      https.setSSLSocketFactory(tls.getSocketFactory());
+      https.setSSLSocketFactory(tls);
     }
     http.setConnectTimeout((int) CONNECT_TIMEOUT.toMillis());
     http.setReadTimeout((int) timeout.toMillis());

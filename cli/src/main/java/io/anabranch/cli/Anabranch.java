@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -113,7 +114,12 @@ final class Anabranch implements CommandContext {
   @Override
   public ApiClient client() {
     try {
-      return new ApiClient(servers(), token(), tls());
+      SSLContext tls = tls();
+      if (tls != null) {
+        // Or the first connection would load all of the system's authorities, and use none.
+        HttpsURLConnection.setDefaultSSLSocketFactory(tls.getSocketFactory());
+      }
+      return new ApiClient(servers(), token(), tls);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -50,14 +50,16 @@ public final class Main {
 
   private Main() {}
 
-  public static void main(
-      String[]
-          arguments) { // Jackson takes as long to start as picocli does, so the two start side by
-    // side.
+  public static void main(String[] arguments) {
+    warmUp();
+    System.exit(run(arguments));
+  }
+
+  /** Jackson takes as long to start as picocli does, so the two start side by side. */
+  static void warmUp() {
     Thread.ofPlatform().daemon().start(ClusterFile::warmUp);
     Thread.ofPlatform().daemon().start(() -> Json.readRequest(Problem.class, "{}"));
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
-    System.exit(run(arguments));
   }
 
   static int run(String... arguments) {

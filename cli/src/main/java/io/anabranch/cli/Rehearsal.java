@@ -1,13 +1,17 @@
 package io.anabranch.cli;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.anabranch.api.BranchStatus;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Json;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Secrets;
+import io.anabranch.net.tls.Credentials;
 import io.anabranch.node.ClusterCredentials;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -30,25 +34,54 @@ public final class Rehearsal {
        "changes": [], "conflicts": [], "warnings": []}\
       """;
 
+  private static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
   private Rehearsal() {}
 
   public static void main(String[] arguments) throws IOException {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    var server = answering(HttpServer.create(ANY_PORT, 0));
+    Path folder = Files.createTempDirectory("anabranch-rehearsal");
+    try {
+      rehearse(folder, server.getAddress().getPort());
+      rehearseTls(folder);
+    } finally {
+      server.stop(0);
+      DurableFiles.delete(folder);
+    }
+  }
+
+  private static HttpServer answering(HttpServer server) {
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
-            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, 0);
-            exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
+            byte[] answer = ANSWER.getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, answer.length);
+            exchange.getResponseBody().write(answer);
           }
         });
     server.start();
-    Path folder = Files.createTempDirectory("anabranch-rehearsal");
+    return server;
+  }
+
+  private static void rehearseTls(Path folder) throws IOException {
+    ClusterConfig config = ClusterConfig.read(folder.resolve(ClusterConfig.FILE_NAME));
+    NodeConfig catalog = config.catalogNodes().getFirst();
+    ClusterCredentials.issue(config, catalog);
+    var server = HttpsServer.create(ANY_PORT, 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(Credentials.read(config.credentials(catalog)).tls()));
+    answering(server);
     try {
-      rehearse(folder, server.getAddress().getPort());
+      Main.run(
+          "branch",
+          "list",
+          "--server=https://127.0.0.1:" + server.getAddress().getPort(),
+          "--ca-file=" + config.credentials().resolve(Credentials.AUTHORITY_FILE),
+          "--token-file=" + config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN));
     } finally {
       server.stop(0);
-      DurableFiles.delete(folder);
     }
   }
 
@@ -76,10 +109,17 @@ public final class Rehearsal {
         Files.createDirectory(folder.resolve("credentials"))
             .resolve(ClusterCredentials.ADMIN_TOKEN),
         "rehearsal");
+    Main.warmUp();
     Main.run("--help");
     Main.run("config", "check", file.toString());
     for (String command :
-        List.of("url production", "branch list", "branch wait b", "branch drop b", "diff b")) {
+        List.of(
+            "url production",
+            "branch list",
+            "branch create b",
+            "branch wait b",
+            "branch drop b",
+            "diff b")) {
       Main.run(
           Stream.concat(Stream.of(command.split(" ")), Stream.of("--dir", folder.toString()))
               .toArray(String[]::new));
