@@ -5,6 +5,8 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.config.CommandContext;
 import io.anabranch.bench.cycle.Cluster;
+import io.anabranch.bench.peers.Cores;
+import io.anabranch.bench.report.Comparison;
 import io.anabranch.bench.report.Printable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -159,8 +160,9 @@ public final class BenchCommand implements Callable<Integer> {
               names = "--server-cores",
               paramLabel = "LIST",
               defaultValue = "",
-              description = "The cores of servers and tools, such as 0-7 (default: all).")
-          String serverCores,
+              description =
+                  "The cores of servers and tools, such as 0-7 (default: all). Repeat it to run again on other cores, with rows and shards in proportion.")
+          List<String> serverCores,
       @Option(
               names = "--load-cores",
               paramLabel = "LIST",
@@ -171,19 +173,19 @@ public final class BenchCommand implements Callable<Integer> {
     Settings.require(
         !only.contains(Peers.Contender.MYSQL) || Files.isExecutable(mysqld),
         mysqld + " is missing: pass --mysqld, or leave mysql out of --only");
-    Peers peers = new Peers(context, settings, serverCores, loadCores);
-    if (only.contains(Peers.Contender.ANABRANCH)) {
-      for (int copies : new TreeSet<>(List.of(1, replicas))) {
-        peers.anabranch(shards == 0 ? USUAL_SHARDS : shards, copies);
-      }
+    Settings.require(
+        settings.slices == 1 && !settings.reuse && settings.gateways.isEmpty(),
+        "peers starts its own servers on this machine");
+    List<Cores> sizes = serverCores.stream().map(Cores::new).toList();
+    int first = sizes.getFirst().count();
+    Comparison all = new Comparison(List.of(), List.of());
+    for (Cores cores : sizes) {
+      int shardCount = Math.max(1, (shards == 0 ? USUAL_SHARDS : shards) * cores.count() / first);
+      var peers =
+          new Peers(context, settings.forCores(cores.count(), first), cores, new Cores(loadCores));
+      all = all.and(peers.run(only, shardCount, replicas, mysqld));
     }
-    if (only.contains(Peers.Contender.POSTGRESQL)) {
-      peers.postgresql();
-    }
-    if (only.contains(Peers.Contender.MYSQL)) {
-      peers.mysql(mysqld);
-    }
-    return peers.result().print(context.json());
+    return all.print(context.json());
   }
 
   @Command(

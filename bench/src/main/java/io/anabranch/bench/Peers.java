@@ -2,6 +2,8 @@ package io.anabranch.bench;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.base.Ascii;
+import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
 import io.anabranch.api.Operation;
 import io.anabranch.api.config.CommandContext;
@@ -10,26 +12,28 @@ import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.cycle.OpenTransaction;
 import io.anabranch.bench.cycle.Timeline;
 import io.anabranch.bench.cycle.Timeline.Role;
+import io.anabranch.bench.peers.Cores;
 import io.anabranch.bench.peers.MysqlServer;
 import io.anabranch.bench.peers.PostgresServer;
-import io.anabranch.bench.peers.Programs;
+import io.anabranch.bench.report.Comparison;
 import io.anabranch.bench.report.LatencyPlot;
 import io.anabranch.bench.report.LatencySeries;
 import io.anabranch.bench.report.PhaseReport;
-import io.anabranch.bench.report.Printable;
 import io.anabranch.bench.report.Report;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
 import io.anabranch.bench.workload.Loader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletionException;
 
 /** Runs Anabranch and its packaged peers one after another, on the same cores, rows and load. */
 final class Peers {
@@ -37,12 +41,14 @@ final class Peers {
       List.of(
           "shared_buffers=8GB",
           "maintenance_work_mem=2GB",
-          "max_parallel_maintenance_workers=7",
           "max_worker_processes=16",
           "max_wal_size=4GB",
           "wal_level=logical",
           "max_connections=300",
           "wal_retrieve_retry_interval=50ms");
+  private static final int MOST_WORKERS = 7;
+  private static final int FAILURE_CHARACTERS = 160;
+  private static final String OPEN_TRANSACTIONS = ", open transactions";
   private static final Duration POLL = Duration.ofMillis(20);
 
   /** The pause between two jobs, so that the first's backlog is not charged to the second. */
@@ -61,56 +67,26 @@ final class Peers {
     MYSQL
   }
 
-  /**
-   * One system's run.
-   *
-   * @param catchUpPerSecond the changes a second, for each shard, at which a backlog was applied,
-   *     or 0
-   */
-  record Entry(String system, List<PhaseReport> phases, long catchUpPerSecond, Report.Slice load) {}
-
-  /** All the runs. */
-  record Comparison(List<Entry> systems) implements Printable {
-    @Override
-    public String text() {
-      return systems.stream()
-          .map(entry ->
-              entry.system
-                  + "\n"
-                  + PhaseReport.table(entry.phases)
-                  + (entry.catchUpPerSecond == 0
-                      ? ""
-                      : String.format(
-                          Locale.ROOT,
-                          "Caught up a backlog at %,d changes/s for each shard.%n",
-                          entry.catchUpPerSecond))
-                  + entry.load.text())
-          .collect(Collectors.joining("\n"));
-    }
-
-    @Override
-    public int exitCode() {
-      return systems.stream().mapToInt(entry -> entry.load.exitCode()).max().orElse(0);
-    }
+  /** One system's run, which may fail without ending the others. */
+  private interface Trial {
+    void run() throws IOException;
   }
 
   private final CommandContext context;
   private final Settings settings;
   private final Dataset dataset;
   private final Backlog backlog;
-  private final String serverCores;
-  private final String loadCores;
-  private final List<Entry> entries = new ArrayList<>();
+  private final Cores serverCores;
+  private final Cores loadCores;
+  private final List<Comparison.Entry> entries = new ArrayList<>();
+  private final List<String> failures = new ArrayList<>();
   private final List<LatencySeries> plots = new ArrayList<>();
 
-  Peers(CommandContext context, Settings settings, String serverCores, String loadCores)
+  Peers(CommandContext context, Settings settings, Cores serverCores, Cores loadCores)
       throws IOException {
     Settings.require(
-        serverCores.isEmpty() == loadCores.isEmpty(),
+        serverCores.equals(Cores.ALL) == loadCores.equals(Cores.ALL),
         "give both --server-cores and --load-cores, or neither");
-    Settings.require(
-        settings.slices == 1 && !settings.reuse && settings.gateways.isEmpty(),
-        "peers starts its own servers on this machine");
     this.context = context;
     this.settings = settings;
     this.serverCores = serverCores;
@@ -118,23 +94,41 @@ final class Peers {
     dataset = settings.dataset();
     backlog = new Backlog(dataset.parts().getFirst(), settings.backlog);
     Files.createDirectories(settings.out);
-    moveTo(loadCores);
   }
 
-  /** Moves this process, and with it the processes that it starts from now on. */
-  private static void moveTo(String cores) {
-    if (!cores.isEmpty()) {
-      Programs.run(
-          new ProcessBuilder(
-              "taskset", "-a", "-p", "-c", cores, Long.toString(ProcessHandle.current().pid())));
+  /** Runs the systems, Anabranch with one replica and with so many. */
+  Comparison run(Set<Contender> systems, int shards, int replicas, Path mysqld) {
+    if (systems.contains(Contender.ANABRANCH)) {
+      for (int copies : new TreeSet<>(List.of(1, replicas))) {
+        attempt("Anabranch x" + copies, () -> anabranch(shards, copies));
+      }
+    }
+    if (systems.contains(Contender.POSTGRESQL)) {
+      attempt("PostgreSQL", this::postgresql);
+    }
+    if (systems.contains(Contender.MYSQL)) {
+      attempt("MySQL", () -> mysql(mysqld));
+    }
+    return result();
+  }
+
+  private void attempt(String system, Trial trial) {
+    loadCores.enter();
+    try {
+      trial.run();
+    } catch (IOException | ApiException | UncheckedIOException | CompletionException e) {
+      String failure =
+          "%s on %d cores failed: %s".formatted(system, serverCores.count(), e.getMessage());
+      System.err.println(failure);
+      failures.add(Ascii.truncate(failure.replace('\n', ' '), FAILURE_CHARACTERS, "..."));
     }
   }
 
-  void anabranch(int shards, int replicas) throws IOException {
-    moveTo(serverCores);
+  private void anabranch(int shards, int replicas) throws IOException {
+    serverCores.enter();
     try (var temporary = context.startTemporary(shards, replicas, replicas);
         var progress = context.progress()) {
-      moveTo(loadCores);
+      loadCores.enter();
       Cluster cluster = new Cluster(temporary.client(), progress, List.of());
       Run run = new Run(cluster, settings);
       run.prepare();
@@ -144,7 +138,8 @@ final class Peers {
       cluster.createBranch("backlog");
       double seconds = backlog.catchUp(cluster, "backlog");
       add(
-          "Anabranch, %d shards, %d replica(s)".formatted(shards, replicas),
+          "Anabranch x" + replicas,
+          new Comparison.Jobs("branch", "alter", "merge", "swap"),
           phases,
           phases.size(),
           backlog.changes() / seconds / shards,
@@ -152,9 +147,12 @@ final class Peers {
     }
   }
 
-  void postgresql() throws IOException {
-    try (var server = new PostgresServer(serverCores, POSTGRES_TUNING);
-        var subscriber = new PostgresServer(serverCores, POSTGRES_TUNING);
+  private void postgresql() throws IOException {
+    List<String> tuning = new ArrayList<>(POSTGRES_TUNING);
+    tuning.add(
+        "max_parallel_maintenance_workers=" + Math.min(serverCores.count() - 1, MOST_WORKERS));
+    try (var server = new PostgresServer(serverCores, tuning);
+        var subscriber = new PostgresServer(serverCores, tuning);
         var progress = context.progress()) {
       Database source = server.database();
       Database replica = subscriber.database();
@@ -207,6 +205,7 @@ final class Peers {
               });
       add(
           "PostgreSQL",
+          new Comparison.Jobs("pg_basebackup", "", "pg_repack", "pg_repack" + OPEN_TRANSACTIONS),
           timeline.phases(),
           FIRST_JOB,
           backlog.changes() / catchUp(source, replica),
@@ -252,7 +251,7 @@ final class Peers {
     });
   }
 
-  void mysql(Path mysqld) throws IOException {
+  private void mysql(Path mysqld) throws IOException {
     try (var server = new MysqlServer(mysqld, serverCores);
         var progress = context.progress()) {
       Database database = server.database();
@@ -285,7 +284,13 @@ final class Peers {
                     database,
                     () -> server.alterOnline(Dataset.MAIN_TABLE, "ENGINE=InnoDB"));
               });
-      add("MySQL", timeline.phases(), FIRST_JOB, 0, load);
+      add(
+          "MySQL",
+          new Comparison.Jobs("", "", "pt-osc", "pt-osc" + OPEN_TRANSACTIONS),
+          timeline.phases(),
+          FIRST_JOB,
+          0,
+          load);
     }
   }
 
@@ -298,7 +303,7 @@ final class Peers {
   private static void jobWithOpenTransactions(
       Timeline timeline, String name, Database database, Runnable work) {
     timeline.run(
-        name + ", open transactions",
+        name + OPEN_TRANSACTIONS,
         Role.OTHER,
         0,
         () -> {
@@ -319,6 +324,7 @@ final class Peers {
 
   private void add(
       String system,
+      Comparison.Jobs jobs,
       List<Timeline.Phase> phases,
       int plotted,
       double catchUpPerSecond,
@@ -326,13 +332,20 @@ final class Peers {
       throws IOException {
     List<Path> logs = List.of(Run.sliceLog(settings, 0));
     entries.add(
-        new Entry(system, PhaseReport.of(phases, logs), Math.round(catchUpPerSecond), load));
+        new Comparison.Entry(
+            system,
+            serverCores.count(),
+            dataset.rows(),
+            jobs,
+            PhaseReport.of(phases, logs),
+            Math.round(catchUpPerSecond),
+            load));
     plots.add(LatencySeries.of(system, phases.subList(0, plotted), logs));
     Files.writeString(settings.out.resolve("peers.svg"), LatencyPlot.svg(plots));
     Files.writeString(settings.out.resolve("peers.json"), Json.write(result()));
   }
 
-  Comparison result() {
-    return new Comparison(List.copyOf(entries));
+  private Comparison result() {
+    return new Comparison(List.copyOf(entries), List.copyOf(failures));
   }
 }

@@ -159,6 +159,27 @@ final class Settings {
     return new Dataset(rows, sideTables, slice, slices);
   }
 
+  /**
+   * Returns the settings for a part of the cores: its share of the rows, and a folder of its own.
+   */
+  Settings forCores(int cores, int outOf) {
+    Settings share = new Settings();
+    share.rows = rows * cores / outOf;
+    share.backlog = (int) ((long) backlog * cores / outOf);
+    share.out = out.resolve(cores + "-cores");
+    share.rate = rate;
+    share.connections = connections;
+    share.threads = threads;
+    share.skew = skew;
+    share.crossShard = crossShard;
+    share.hotShard = hotShard;
+    share.sideTables = sideTables;
+    share.branches = branches;
+    share.warmUpSeconds = warmUpSeconds;
+    share.idleSeconds = idleSeconds;
+    return share;
+  }
+
   Mix mix(int shards) {
     return new Mix(
         rate / slices, rate / slices / 4, connections, skew, crossShard, hotShard, shards);

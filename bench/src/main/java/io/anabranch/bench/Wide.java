@@ -2,12 +2,12 @@ package io.anabranch.bench;
 
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem;
+import io.anabranch.base.TextTable;
 import io.anabranch.bench.cycle.Backlog;
 import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.cycle.Cycle;
 import io.anabranch.bench.peers.Programs;
 import io.anabranch.bench.report.Printable;
-import io.anabranch.bench.report.TextTable;
 import io.anabranch.bench.workload.Charge;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
@@ -37,6 +37,8 @@ final class Wide {
   /** The share of the rows that a paused branch overwrites, and that the table of long rows has. */
   private static final int FRACTION = 10;
 
+  private static final int INDEXED_FRACTION = 5;
+
   /** One timed step, and how many rows, reads or other things it handled. */
   record Timing(String step, double seconds, long count) {}
 
@@ -44,12 +46,11 @@ final class Wide {
   record Timings(List<Timing> steps) implements Printable {
     @Override
     public String text() {
-      TextTable table = new TextTable("step", "seconds", "count", "a second");
+      TextTable table = new TextTable("step", "seconds", "a second");
       steps.forEach(step ->
           table.add(
               step.step,
               step.seconds,
-              step.count == 0 ? "" : step.count,
               step.count == 0 ? "" : Math.round(step.count / step.seconds)));
       return table.toString();
     }
@@ -72,7 +73,7 @@ final class Wide {
     production.execute(Dataset.definition(charges.table()));
     time("COPY in", charges.rows(), () -> load(charges));
     time(
-        "COPY out, one connection",
+        "COPY out",
         charges.rows(),
         () ->
             production.call(connection ->
@@ -84,7 +85,7 @@ final class Wide {
     branchLife();
     timings.add(
         new Timing(
-            "catch up a backlog, all shards",
+            "catch up",
             new Backlog(charges, settings.backlog).catchUp(cluster, "live"),
             settings.backlog));
     longRows();
@@ -94,17 +95,16 @@ final class Wide {
     for (int i = 0; i < STARTS; i++) {
       Programs.run(new ProcessBuilder(launcher.toAbsolutePath().toString(), "--version"));
     }
-    timings.add(
-        new Timing("start the command line", (System.nanoTime() - start) / 1e9 / STARTS, 0));
+    timings.add(new Timing("start-up", (System.nanoTime() - start) / 1e9 / STARTS, 0));
     return new Timings(timings);
   }
 
   private void branchLife() {
     time("first branch", charges.rows(), () -> cluster.createBranch("live"));
-    reads("live branch", cluster.database("live"));
+    reads("live", cluster.database("live"));
     time("later branch", 0, () -> cluster.createBranch("own"));
     Database own = cluster.database("own");
-    time("ALTER on a branch", charges.rows(), () -> own.execute(Cycle.CHANGE));
+    time("ALTER", charges.rows(), () -> own.execute(Cycle.CHANGE));
     time(
         "verify",
         charges.rows(),
@@ -126,16 +126,16 @@ final class Wide {
                             + where
                             + " AND charge_id <= "
                             + Charge.PER_ACCOUNT / FRACTION)));
-    reads("paused branch with own rows", own);
+    reads("own rows", own);
     time("resume", 0, () -> cluster.await(cluster.api().resumeBranch("own")));
-    change("adding a column", 0, "ALTER TABLE charges ADD COLUMN disputed boolean");
+    change("new column", 0, "ALTER TABLE charges ADD COLUMN disputed boolean");
     time("rebase", charges.rows(), () -> cluster.await(cluster.api().rebaseBranch("own")));
     time("drop", 0, () -> cluster.dropBranch("own"));
   }
 
   private void reads(String where, Database database) {
     time(
-        "point reads, " + where,
+        "by key, " + where,
         READS,
         () -> query(database, "SELECT * FROM charges WHERE account_id = ? AND charge_id = 7"));
     String indexed =
@@ -143,7 +143,7 @@ final class Wide {
             ? "status = 'overdue'"
             : "invoice_id = ? * 1000 + 3";
     time(
-        "index reads, " + where,
+        "by index, " + where,
         READS,
         () -> query(database, "SELECT * FROM charges WHERE account_id = ? AND " + indexed));
     time(
@@ -185,25 +185,22 @@ final class Wide {
             + String.join(
                 " || ",
                 Collections.nCopies((KILOBYTE - Charge.BYTES) / 36, "gen_random_uuid()::text")));
-    time("COPY in, 1 KB rows", documents.rows(), () -> load(documents));
+    time("COPY in, 1 KB", documents.rows(), () -> load(documents));
     change(
-        "1 KB rows",
-        documents.rows(),
-        "ALTER TABLE documents ALTER COLUMN amount_cents TYPE numeric");
+        "1 KB", documents.rows(), "ALTER TABLE documents ALTER COLUMN amount_cents TYPE numeric");
   }
 
   private void manyIndexes() {
-    Dataset.Part indexed = new Dataset.Part("indexed", 1, 1 + Math.ceilDiv(charges.end() - 1, 2));
+    Dataset.Part indexed =
+        new Dataset.Part("indexed", 1, 1 + Math.ceilDiv(charges.end() - 1, INDEXED_FRACTION));
     production.execute(Dataset.definition(indexed.table()));
     production.execute(
         Stream.of("account_id, status", "created_at", "amount_cents", "memo")
             .map(columns -> "CREATE INDEX ON indexed (" + columns + ")")
             .toList());
-    time("COPY in, five indexes", indexed.rows(), () -> load(indexed));
+    time("COPY in, 5 indexes", indexed.rows(), () -> load(indexed));
     change(
-        "five indexes",
-        indexed.rows(),
-        "ALTER TABLE indexed ALTER COLUMN amount_cents TYPE numeric");
+        "5 indexes", indexed.rows(), "ALTER TABLE indexed ALTER COLUMN amount_cents TYPE numeric");
   }
 
   private void manyTables() {
@@ -215,11 +212,9 @@ final class Wide {
                 IntStream.range(0, MANY_TABLES)
                     .mapToObj(i -> Dataset.definition("small_" + i).getFirst())
                     .toList()));
-    time("later branch, " + MANY_TABLES + " tables", 0, () -> cluster.createBranch("many"));
+    time("branch, " + MANY_TABLES + " tables", 0, () -> cluster.createBranch("many"));
     change(
-        "one of " + MANY_TABLES + " tables",
-        0,
-        "ALTER TABLE small_0 ALTER COLUMN amount_cents TYPE numeric");
+        MANY_TABLES + " tables", 0, "ALTER TABLE small_0 ALTER COLUMN amount_cents TYPE numeric");
   }
 
   private void change(String what, long rows, String alter) {

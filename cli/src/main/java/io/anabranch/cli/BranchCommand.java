@@ -44,7 +44,7 @@ final class BranchCommand extends Subcommand {
     tool.print(
         tool.client().branches(),
         list ->
-            TextTable.of(
+            Words.table(
                 "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE",
                 list.branches(),
                 branch ->

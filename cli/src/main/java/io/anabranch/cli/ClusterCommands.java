@@ -76,7 +76,7 @@ final class ClusterCommands {
       tool.print(
           tool.client().audit(),
           log ->
-              TextTable.of(
+              Words.table(
                   "TIME,USER,ACTION,SUBJECT,DETAIL",
                   log.entries(),
                   entry ->

@@ -62,7 +62,7 @@ final class ConfigCommand extends Subcommand {
     tool.print(
         new Plan(nodes, Placement.criticalZones(config)),
         plan ->
-            TextTable.of(
+            Words.table(
                     "NODE,CLUSTER,ROLE,ZONE,ADDRESS,SHARDS",
                     nodes,
                     node ->

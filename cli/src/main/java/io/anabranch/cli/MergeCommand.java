@@ -87,7 +87,7 @@ final class MergeCommand extends Subcommand {
     tool.print(
         tool.client().merges(),
         history ->
-            TextTable.of(
+            Words.table(
                 "ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,CHANGES",
                 history.merges(),
                 merge ->

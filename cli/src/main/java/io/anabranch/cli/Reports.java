@@ -25,7 +25,7 @@ final class Reports {
   }
 
   static String nodes(ClusterStatus status) {
-    return TextTable.of(
+    return Words.table(
         "NODE,CLUSTER,ROLE,PID,SHARDS (* leads),STATE",
         status.nodes(),
         node ->
@@ -47,7 +47,7 @@ final class Reports {
                 Words.name(status.state()),
                 Words.count(status.misfitRows()),
                 Words.count(status.ownRows()))
-        + TextTable.of(
+        + Words.table(
             "SHARD,START,APPLIED,PRODUCTION,LAG MS",
             status.shards(),
             shard ->
@@ -77,7 +77,7 @@ final class Reports {
     return method
         + Words.count(result.differenceCount())
         + (result.differenceCount() == 1 ? " row differs.\n" : " rows differ.\n")
-        + TextTable.of(
+        + Words.table(
             "TABLE,SHARD,KEY,ROW IS",
             result.differences(),
             row -> List.of(row.table(), row.shard(), Json.write(row.key()), row.kind()))
@@ -95,7 +95,7 @@ final class Reports {
     String cost =
         estimate.rebuiltTables().isEmpty()
             ? "No table needs to be rebuilt.\n"
-            : TextTable.of(
+            : Words.table(
                     "REBUILDS,ROWS,DISK",
                     estimate.rebuiltTables(),
                     table ->
@@ -163,7 +163,7 @@ final class Reports {
                 + ": "
                 + Words.plain(conflict.reason())
                 + "\n"
-                + TextTable.of(
+                + Words.table(
                         "BASE,PRODUCTION,BRANCH",
                         List.of(conflict),
                         sides -> List.of(sides.base(), sides.production(), sides.branch()))
@@ -173,7 +173,7 @@ final class Reports {
   }
 
   private static String misfits(List<Misfits.Misfit> misfits) {
-    return TextTable.of(
+    return Words.table(
         "TABLE,SHARD,KEY,REASON",
         misfits,
         row -> List.of(row.table(), row.shard(), Json.write(row.key()), row.reason()));

@@ -71,6 +71,6 @@ final class UserCommand extends Subcommand {
   }
 
   private static String table(List<Users.User> users) {
-    return TextTable.of("USER,ROLES", users, user -> List.of(user.name(), user.roles()));
+    return Words.table("USER,ROLES", users, user -> List.of(user.name(), user.roles()));
   }
 }

@@ -1,10 +1,14 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.config.ConfigException;
+import io.anabranch.base.TextTable;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers, sizes and times as people read and write them. */
 final class Words {
@@ -14,6 +18,22 @@ final class Words {
 
   static String name(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Lays out the items under headings, which are given with commas between them. */
+  static <T> String table(String headings, List<T> items, Function<T, List<?>> cells) {
+    var table = new TextTable(headings.split(","));
+    items.forEach(item -> table.add(cells.apply(item).stream().map(Words::cell).toArray()));
+    return table.toString();
+  }
+
+  private static String cell(@Nullable Object value) {
+    return switch (value) {
+      case null -> "";
+      case Enum<?> constant -> name(constant);
+      case List<?> items -> items.stream().map(Words::cell).collect(Collectors.joining(","));
+      default -> plain(value.toString());
+    };
   }
 
   static String count(long count) {

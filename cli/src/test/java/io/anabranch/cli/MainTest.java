@@ -75,7 +75,7 @@ class MainTest {
 
   @Test
   void usersTextCannotControlTheTerminal() {
-    assertThat(TextTable.of("A,B", List.of("x\u001b[2J\ny"), text -> List.of(text, 1)))
+    assertThat(Words.table("A,B", List.of("x\u001b[2J\ny"), text -> List.of(text, 1)))
         .isEqualTo("A        B\nx?[2J y  1\n");
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.testkit;
 
+import io.anabranch.bench.peers.Cores;
 import io.anabranch.bench.peers.PostgresServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +18,7 @@ public final class Postgres implements AutoCloseable {
 
   public static Postgres start() {
     try {
-      return new Postgres(new PostgresServer("", List.of("fsync=off")));
+      return new Postgres(new PostgresServer(Cores.ALL, List.of("fsync=off")));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -31,6 +31,14 @@ public interface CommandContext {
   /** Whether standard output must be one JSON document. */
   boolean json();
 
+  /**
+   * Returns where temporary servers keep data. Unlike /tmp, /var/tmp is on a disk, where fsync
+   * means something.
+   */
+  static Path scratchFolder() {
+    return Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+  }
+
   Progress progress();
 
   /** Starts a cluster in a new folder and on free ports, and returns when it is ready. */

@@ -22,7 +22,7 @@ public final class MysqlServer implements AutoCloseable {
   private final String password = UUID.randomUUID().toString();
   private final Thread stopOnExit = new Thread(this::stop);
 
-  public MysqlServer(Path mysqld, String cores) throws IOException {
+  public MysqlServer(Path mysqld, Cores cores) throws IOException {
     programs = new Programs("nobody", cores);
     Files.writeString(
         programs.folder().resolve("setup.sql"),

@@ -23,7 +23,7 @@ public final class PostgresServer implements AutoCloseable {
   private final Thread stopOnExit = new Thread(this::stop);
 
   /** Starts a server with settings such as {@code shared_buffers=8GB}. */
-  public PostgresServer(String cores, List<String> settings) throws IOException {
+  public PostgresServer(Cores cores, List<String> settings) throws IOException {
     programs = new Programs(USER, cores);
     Files.writeString(programs.folder().resolve("password"), password);
     run(

@@ -2,6 +2,7 @@ package io.anabranch.bench.peers;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.anabranch.api.config.CommandContext;
 import io.anabranch.bench.workload.Database;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,12 +25,11 @@ public final class Programs implements AutoCloseable {
    * Makes the folder.
    *
    * @param userIfRoot whom to run as if this process is root's, since database servers refuse that
-   * @param cores a list for taskset, such as 0-7, or empty for any
    */
-  public Programs(String userIfRoot, String cores) throws IOException {
-    folder = Files.createTempDirectory("anabranch-peer");
-    if (!cores.isEmpty()) {
-      prefix.addAll(List.of("taskset", "-c", cores));
+  public Programs(String userIfRoot, Cores cores) throws IOException {
+    folder = Files.createTempDirectory(CommandContext.scratchFolder(), "anabranch-peer");
+    if (!cores.equals(Cores.ALL)) {
+      prefix.addAll(List.of("taskset", "-c", cores.list()));
     }
     if (System.getProperty("user.name").equals("root")) {
       Files.setOwner(

@@ -1,5 +1,6 @@
 package io.anabranch.bench.report;
 
+import io.anabranch.base.TextTable;
 import io.anabranch.bench.cycle.Timeline;
 import io.anabranch.bench.workload.Charge;
 import io.anabranch.bench.workload.LatencyLog;
@@ -14,6 +15,7 @@ import org.HdrHistogram.Histogram;
 /**
  * One phase's speed, and the latencies of the requests that ended in it.
  *
+ * @param late the load generator's own delay in sending, which the other latencies include
  * @param p99Ratio its write p99 over the idle phase's
  */
 public record PhaseReport(
@@ -25,6 +27,7 @@ public record PhaseReport(
     double p99Ratio,
     Latency reads,
     Latency lag,
+    Latency late,
     long errors) {
   /** A summary of latencies. */
   public record Latency(long count, double p50Ms, double p99Ms, double maxMs) {
@@ -65,6 +68,7 @@ public record PhaseReport(
             "x idle",
             "max ms",
             "read p99",
+            "late p99",
             "errors");
     for (PhaseReport phase : phases) {
       boolean bulk = phase.rowsPerSecond > 0;
@@ -79,6 +83,7 @@ public record PhaseReport(
           phase.p99Ratio,
           phase.writes.maxMs,
           phase.reads.p99Ms,
+          phase.late.p99Ms,
           phase.errors);
     }
     return table.toString();
@@ -124,6 +129,7 @@ public record PhaseReport(
           idleP99 == 0 ? 0 : Math.round(100 * writes.p99Ms / idleP99) / 100.0,
           latency(Kind.READ),
           latency(Kind.LAG),
+          latency(Kind.LATE),
           latency(Kind.ERROR).count);
     }
   }

@@ -46,6 +46,8 @@ public final class LatencyLog implements AutoCloseable {
     WRITE,
     READ,
     LAG,
+    /** How long after its time a request was sent on a free connection: the load's own delay. */
+    LATE,
     ERROR
   }
 
@@ -65,6 +67,10 @@ public final class LatencyLog implements AutoCloseable {
 
     public void record(long nanos) {
       recorder.recordValue(Math.min(TimeUnit.NANOSECONDS.toMicros(nanos), LONGEST_MICROS));
+    }
+
+    void recordLateness(long nanos) {
+      series(Kind.LATE).record(nanos);
     }
 
     public void recordError(long nanos, String message) {

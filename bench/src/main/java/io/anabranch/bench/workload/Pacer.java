@@ -62,11 +62,15 @@ public final class Pacer implements AutoCloseable {
 
   private void work(Session session) {
     for (long due = nextDue(); due <= stopAfter; due = nextDue()) {
+      boolean free = elapsed() < due;
       while (elapsed() < due && due <= stopAfter) {
         LockSupport.parkNanos(due - elapsed());
       }
       if (due > stopAfter) {
         break;
+      }
+      if (free) {
+        series.recordLateness(elapsed() - due);
       }
       try {
         if (abandoned) {

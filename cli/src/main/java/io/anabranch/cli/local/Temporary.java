@@ -31,11 +31,8 @@ public final class Temporary implements CommandContext.TemporaryCluster {
 
   public static Temporary start(int shards, int replicas, int nodes) {
     try {
-      // Unlike /tmp, /var/tmp is on a disk, where fsync means something.
       var cluster =
-          new Temporary(
-              Files.createTempDirectory(
-                  Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp")), "anabranch-"));
+          new Temporary(Files.createTempDirectory(CommandContext.scratchFolder(), "anabranch-"));
       Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
       cluster.launch(cluster.onFreePorts(shards, replicas, nodes)).awaitAll();
       return cluster;
