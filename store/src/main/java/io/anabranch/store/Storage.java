@@ -39,9 +39,9 @@ public final class Storage implements AutoCloseable {
    * flushing), and a quarter for sorts. Sorts use the Java heap, and at most a quarter of it.
    */
   public static Storage start(long memoryBytes, Scheduler scheduler) {
-    // A builder waits for the disk about a third of the time.
-    int count =
-        Math.min(MOST_BUILDERS, Math.ceilDiv(3 * Runtime.getRuntime().availableProcessors(), 2));
+    // Half of the processors stay free, so that a write's threads seldom wake to a busy one. A
+    // second builder works while the first waits for the disk.
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_BUILDERS);
     Threads threads = new Threads(count);
     // A sorter's arrays double as they grow, so they may take twice what they hold.
     long sortBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / count / 2;

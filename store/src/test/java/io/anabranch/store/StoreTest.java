@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -228,6 +229,40 @@ class StoreTest {
     for (Path file : written.keySet()) {
       assertThat((Object) Files.getLastModifiedTime(file)).isEqualTo(written.get(file));
     }
+  }
+
+  @Test
+  void aCrashRepeatsOnlyTheUnfinishedPiecesOfTheReadBack() throws Exception {
+    load(3000);
+    Semaphore reached = new Semaphore(0);
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    Failpoints.listen(point -> {
+      if (point.equals("build.verified") && !release.isDone()) {
+        reached.release();
+        release.join();
+      }
+    });
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    reached.acquire();
+    Path work = Folders.list(replica.folder.resolve("builds")).getFirst();
+    Path unfinished = work.resolve("read.1.done");
+    Path finished = work.resolve("read.0.done");
+    Object written = Files.getLastModifiedTime(finished);
+    Files.delete(unfinished);
+    replica.store.abandon();
+    release.complete(null);
+    AtomicBoolean onlyThatWasRead = new AtomicBoolean();
+    Failpoints.listen(point -> {
+      if (point.equals("build.verified")) {
+        onlyThatWasRead.set(
+            Files.exists(unfinished)
+                && written.equals(Failures.call(() -> Files.getLastModifiedTime(finished))));
+      }
+    });
+    replica.crash();
+    replica.await(Set.of(SHADOW));
+    assertThat(onlyThatWasRead).isTrue();
+    Content.derive(SHADOW_ROWS, rows).check(replica.ask(s -> s.tree(SHADOW, null)), "shadow");
   }
 
   @Test

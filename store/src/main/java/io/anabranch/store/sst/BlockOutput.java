@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.QuietDisk;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Tuning;
 import java.nio.ByteBuffer;
@@ -14,7 +15,7 @@ import net.jpountz.lz4.LZ4Compressor;
  * log never waits behind much.
  */
 final class BlockOutput implements AutoCloseable {
-  private static final int PIECE_BYTES = 128 << 10;
+  private static final int PIECE_BYTES = 256 << 10;
   private static final int PAGE_BYTES = 4 << 10;
   private static final LZ4Compressor COMPRESSOR = Format.LZ4.fastCompressor();
 
@@ -86,7 +87,7 @@ final class BlockOutput implements AutoCloseable {
       while (piece.hasRemaining()) {
         channel.write(piece);
       }
-      channel.force(false);
+      QuietDisk.sync(channel);
     });
     written += count;
     int rest = pending.length() - count;
