@@ -2,8 +2,8 @@ package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
 import io.anabranch.store.rocks.Failures;
-import io.anabranch.store.rocks.Folders;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Tuning;
@@ -68,7 +68,7 @@ final class RocksDonor implements Store.Donor {
       Shape.read(view).treeSpaces().forEach(space -> unused.remove(space.family()));
       unused.forEach(copy.families()::drop);
     }
-    Stream.of("LOCK", "LOG").map(checkpoint::resolve).forEach(Folders::delete);
+    Failures.run(() -> Stream.of("LOCK", "LOG").map(checkpoint::resolve).forEach(Folders::delete));
     return meta;
   }
 
@@ -113,6 +113,6 @@ final class RocksDonor implements Store.Donor {
   @Override
   public void close() {
     rocks.close();
-    Folders.delete(scratch);
+    Failures.run(() -> Folders.delete(scratch));
   }
 }

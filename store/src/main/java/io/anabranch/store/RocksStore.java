@@ -1,13 +1,14 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
 import io.anabranch.store.log.ChangeLog;
-import io.anabranch.store.rocks.Folders;
+import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.tree.Header;
@@ -233,12 +234,9 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public Donor openDonor(Path checkpoint) {
-    return new RocksDonor(
-        rocks,
-        ledger.staging(),
-        storage.tuning(),
-        checkpoint,
-        donors.resolve(Long.toString(donorCount.incrementAndGet())));
+    Path scratch = donors.resolve(Long.toString(donorCount.incrementAndGet()));
+    return Failures.call(
+        () -> new RocksDonor(rocks, ledger.staging(), storage.tuning(), checkpoint, scratch));
   }
 
   @Override

@@ -1,14 +1,17 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.store.build.Threads;
 import io.anabranch.store.build.Workers;
+import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
 /** What the stores of one node share: a memory budget, and the threads that build trees. */
 public final class Storage implements AutoCloseable {
@@ -56,7 +59,8 @@ public final class Storage implements AutoCloseable {
             count,
             Math.clamp(sortBytes, (int) MIB, (int) (64 * MIB)),
             SMALL_ROWS,
-            16 * MIB);
+            16 * MIB,
+            Folders::freeBytes);
     return new Storage(tuning, writeBufferBytes, workers, threads::close);
   }
 
@@ -65,13 +69,20 @@ public final class Storage implements AutoCloseable {
    * Its limits are so low that a few hundred rows take every path that a billion would.
    */
   public static Storage simulated(Scheduler scheduler) {
-    return tiny(scheduler, true);
+    return tiny(scheduler, true, Folders::freeBytes);
   }
 
-  static Storage tiny(Scheduler scheduler, boolean repeatable) {
+  static Storage tiny(Scheduler scheduler, boolean repeatable, ToLongFunction<Path> freeBytes) {
     Workers workers =
         new Workers(
-            scheduler, scheduler::offload, scheduler::offload, 2, (int) (2 * KIB), 50, 4 * KIB);
+            scheduler,
+            scheduler::offload,
+            scheduler::offload,
+            2,
+            (int) (2 * KIB),
+            50,
+            4 * KIB,
+            freeBytes);
     return new Storage(new Tuning(4 * MIB, 16 * MIB, repeatable), 16 * MIB, workers, () -> {});
   }
 
@@ -82,7 +93,7 @@ public final class Storage implements AutoCloseable {
   public Store open(Path folder, Loop loop) {
     Rocks rocks = new Rocks(folder, tuning, Rocks.Use.SERVE);
     try {
-      RocksStore store = new RocksStore(this, rocks, folder, loop);
+      RocksStore store = Failures.call(() -> new RocksStore(this, rocks, folder, loop));
       stores.add(store);
       return store;
     } catch (RuntimeException e) {

@@ -1,11 +1,11 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.store.build.Builder;
 import io.anabranch.store.build.Workers;
-import io.anabranch.store.rocks.Folders;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;

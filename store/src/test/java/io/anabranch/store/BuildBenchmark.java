@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
@@ -9,7 +10,6 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
-import io.anabranch.store.rocks.Folders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 /**
  * Times the standard change on one store, without the layers above it, under 1,000 writes a second
  * that each sync a log first. Arguments: folder, rows, memory in MB, repeats, and a variant:
- * standard, scattered, unique, rekey, ship or reshape.
+ * standard, scattered, unique, rekey, five (indexes), wide (rows of 1 KB), ship or reshape.
  */
 final class BuildBenchmark {
   private static final TreeId ROOT = new TreeId(1);
@@ -61,9 +61,11 @@ final class BuildBenchmark {
 
   private final Replica replica;
   private final long rows;
+  private final int memoWords;
   private final RandomGenerator random = new SplittableRandom(1);
 
-  private BuildBenchmark(Replica replica, long rows) {
+  private BuildBenchmark(Replica replica, long rows, int memoWords) {
+    this.memoWords = memoWords;
     this.replica = replica;
     this.rows = rows;
   }
@@ -71,7 +73,9 @@ final class BuildBenchmark {
   public static void main(String[] arguments) throws IOException {
     Storage storage = Storage.start(Long.parseLong(arguments[2]) << 20, Replica.SCHEDULER);
     try (Replica replica = new Replica(Path.of(arguments[0]), storage)) {
-      BuildBenchmark benchmark = new BuildBenchmark(replica, Long.parseLong(arguments[1]));
+      BuildBenchmark benchmark =
+          new BuildBenchmark(
+              replica, Long.parseLong(arguments[1]), arguments[4].equals("wide") ? 115 : 5);
       if (arguments[4].equals("reshape")) {
         benchmark.timeReshapes();
         return;
@@ -106,7 +110,10 @@ final class BuildBenchmark {
 
   private void put(Batch batch, long number, boolean exists) {
     String memo =
-        random.ints(5, 0, WORDS.size()).mapToObj(WORDS::get).collect(Collectors.joining(" "))
+        random
+                .ints(memoWords, 0, WORDS.size())
+                .mapToObj(WORDS::get)
+                .collect(Collectors.joining(" "))
             + " "
             + Long.toHexString(random.nextLong() >>> 24);
     Bytes row =
@@ -190,6 +197,12 @@ final class BuildBenchmark {
           case "unique" -> index(shadow, true, 0, 2);
           default -> index(shadow, false, 0, 5, 2);
         });
+    if (variant.equals("five")) {
+      trees.put(new TreeId(5), index(shadow, false, 0, 2));
+      trees.put(new TreeId(6), index(shadow, false, 3));
+      trees.put(new TreeId(7), index(shadow, false, 6));
+      trees.put(new TreeId(8), index(shadow, false, 7));
+    }
     return trees;
   }
 
@@ -262,11 +275,6 @@ final class BuildBenchmark {
             replica.folder.resolve("benchmark-log"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
-      // Like the Raft log, this one overwrites zeros, so that a sync changes no metadata.
-      while (log.size() < 8 << 20) {
-        log.write(ByteBuffer.allocate(4096));
-      }
-      log.position(0).force(true);
       // Like the Raft log, this one overwrites zeros, so that a sync changes no metadata.
       while (log.size() < 8 << 20) {
         log.write(ByteBuffer.allocate(4096));

@@ -2,6 +2,7 @@ package io.anabranch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
@@ -35,7 +36,7 @@ final class Replica implements AutoCloseable {
   Store store;
 
   Replica(Path folder) {
-    this(folder, Storage.tiny(SCHEDULER, false));
+    this(folder, Storage.tiny(SCHEDULER, false, Folders::freeBytes));
   }
 
   Replica(Path folder, Storage storage) {

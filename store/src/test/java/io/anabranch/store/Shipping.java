@@ -1,7 +1,7 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Folders;
 import io.anabranch.store.rocks.Failures;
-import io.anabranch.store.rocks.Folders;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.type.Type;
 import io.anabranch.store.rocks.Failures;
-import io.anabranch.store.rocks.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -303,6 +304,44 @@ class StoreTest {
     replica.apply(batch -> batch.write(ROOT, rows.firstKey(), rows.lastEntry().getValue(), null));
     replica.reshape(ALL);
     assertThat(failureOf(SHADOW)).startsWith("the rows that were scanned");
+  }
+
+  @Test
+  void aBuildThatWouldNotFitWritesNoFile() {
+    openWithFreeDisk(new AtomicLong(5_000_000));
+    load(3000);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    assertThat(failureOf(SHADOW))
+        .matches("the build needs \\d+ MB of free disk, and there are 5 MB");
+    assertThat(bytes(replica.folder.resolve("builds"))).isZero();
+  }
+
+  @Test
+  void aBuildStopsWhenTheDiskFillsAndGivesItsRoomBack() {
+    AtomicLong free = new AtomicLong(Long.MAX_VALUE);
+    openWithFreeDisk(free);
+    load(3000);
+    Failpoints.listen(point -> {
+      if (point.equals("build.range-done")) {
+        free.set(0);
+      }
+    });
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    assertThat(failureOf(SHADOW)).endsWith("there are 0 MB");
+    Replica.until(() -> Folders.list(replica.folder.resolve("builds")).isEmpty());
+    Failpoints.listen(null);
+    free.set(Long.MAX_VALUE);
+    replica.crash();
+    replica.reshape(ALL);
+    checkAll(replica);
+  }
+
+  private void openWithFreeDisk(AtomicLong free) {
+    replica.close();
+    replica =
+        new Replica(
+            folder.resolve("cramped"), Storage.tiny(Replica.SCHEDULER, false, _ -> free.get()));
+    replica.reshape(Map.of(ROOT, Tables.ROOT));
   }
 
   private String failureOf(TreeId tree) {

@@ -93,7 +93,8 @@ public final class Builder {
         new Workshop(
             folder.resolve(Long.toString(build.id())),
             workers.sortBytes(),
-            workers.leastRangeBytes() / MARKS_PER_RANGE);
+            workers.leastRangeBytes() / MARKS_PER_RANGE,
+            workers.freeBytes());
     Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), build);
     jobs.put(build.id(), job);
     build.members().forEach(member -> outcomes.remove(member.id()));

@@ -1,8 +1,10 @@
 package io.anabranch.store.build;
 
 import io.anabranch.base.Scheduler;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * The threads and memory that a node lends to its stores' background work.
@@ -14,6 +16,7 @@ import java.util.function.Supplier;
  * @param smallRows the most rows that are copied on the loop, where files would cost more than they
  *     save
  * @param leastRangeBytes the least that is worth a task and a file of its own
+ * @param freeBytes tells the room on the disk of a folder
  */
 public record Workers(
     Scheduler scheduler,
@@ -22,7 +25,8 @@ public record Workers(
     int threads,
     int sortBytes,
     long smallRows,
-    long leastRangeBytes) {
+    long leastRangeBytes,
+    ToLongFunction<Path> freeBytes) {
   /** Somewhere to run work that blocks. */
   public interface Pool {
     <T> CompletableFuture<T> submit(Supplier<T> task);

@@ -5,10 +5,10 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
-import io.anabranch.store.rocks.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * A build's folder. Each task leaves its files there and then a record of its result, so after a
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  *
  * @param markBytes how finely a merge can be split
  */
-record Workshop(Path folder, int sortBytes, long markBytes) {
+record Workshop(Path folder, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 
@@ -39,7 +39,7 @@ record Workshop(Path folder, int sortBytes, long markBytes) {
   void requireRoom(long bytes) {
     long needed =
         bytes + Math.min(RESERVE_BYTES, folder.toFile().getTotalSpace() / RESERVE_AT_MOST_ONE_IN);
-    long free = Folders.freeBytes(folder);
+    long free = freeBytes.applyAsLong(folder);
     if (free < needed) {
       throw new StoreException(
           StoreException.Kind.DISK_FULL,

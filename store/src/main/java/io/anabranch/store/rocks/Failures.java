@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.store.StoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -28,6 +29,8 @@ public final class Failures {
       throw of(e);
     } catch (IOException e) {
       throw new StoreException(kindOfMessage(e), e.toString(), e);
+    } catch (UncheckedIOException e) {
+      throw new StoreException(kindOfMessage(e), String.valueOf(e.getCause()), e);
     }
   }
 

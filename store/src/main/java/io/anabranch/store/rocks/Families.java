@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.Folders;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;

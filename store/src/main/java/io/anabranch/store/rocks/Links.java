@@ -1,6 +1,7 @@
 package io.anabranch.store.rocks;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

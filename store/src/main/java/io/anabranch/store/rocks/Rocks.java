@@ -1,6 +1,7 @@
 package io.anabranch.store.rocks;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ public final class Rocks implements AutoCloseable {
 
   public Rocks(Path folder, Tuning tuning, Use use) {
     repeatable = tuning.repeatable();
-    Folders.create(folder);
+    Failures.run(() -> Folders.create(folder));
     try {
       DBOptions options = own(tuning.database());
       trash = new Trash(folder);
@@ -285,8 +286,8 @@ public final class Rocks implements AutoCloseable {
 
   /** Flushes, and links a consistent copy into a folder that does not exist yet. Blocks. */
   public void checkpoint(Path folder) {
-    Folders.create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
     run(db -> {
+      Folders.create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
       try (Checkpoint checkpoint = Checkpoint.create(db)) {
         throttle.lifted(() -> checkpoint.createCheckpoint(folder.toString()));
       }

@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.Folders;
 import java.nio.file.Path;
 import org.rocksdb.Env;
 import org.rocksdb.RocksDBException;
