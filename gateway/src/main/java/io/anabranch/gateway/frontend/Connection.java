@@ -56,7 +56,7 @@ final class Connection {
     this.secret = secret;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    this.input = new MessageReader(socket.getInputStream(), listener.services.memory());
+    this.input = new MessageReader(socket.getInputStream(), listener.messageRoom);
     this.output = new MessageWriter(socket.getOutputStream());
   }
 
@@ -177,7 +177,7 @@ final class Connection {
     }
     output.answer('S');
     Socket encrypted = tls.getSocketFactory().createSocket(socket, null, true);
-    input = new MessageReader(encrypted.getInputStream(), listener.services.memory());
+    input = new MessageReader(encrypted.getInputStream(), listener.messageRoom);
     output = new MessageWriter(encrypted.getOutputStream());
   }
 

@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MessageRoom;
 import io.anabranch.gateway.session.Services;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.control.SqlUsers;
@@ -40,6 +41,8 @@ public final class Listener implements AutoCloseable {
   final @Nullable SSLContext tls;
   final Users users;
   final StatementCache statements = new StatementCache();
+  final MessageRoom messageRoom =
+      new MessageRoom(Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT);
   private final ServerSocket server;
   private final Map<Integer, Connection> connections =
       Metrics.gaugeMapSize("anabranch.gateway.connections", List.of(), new ConcurrentHashMap<>());

@@ -7,6 +7,9 @@ public final class Limits {
   /** One protocol message, which bounds a statement's text and the parameters of one execution. */
   public static final int MESSAGE_BYTES = 32 << 20;
 
+  /** How long a large message waits for the memory that others hold. */
+  public static final Duration MESSAGE_WAIT = Duration.ofSeconds(10);
+
   /** One row in its stored encoding. */
   public static final int ROW_BYTES = 8 << 20;
 

@@ -4,7 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The heap that all connections together may hold in large messages, sorts and groups. */
+/** The heap that all connections together may hold in statements, sorts and groups. */
 public final class MemoryBudget {
   private static final long GRAIN_BYTES = 64 * 1024;
 
@@ -49,8 +49,8 @@ public final class MemoryBudget {
         throw new SqlException(
             SqlState.OUT_OF_MEMORY,
             "out of memory for " + purpose,
-            "It holds "
-                + (used >> 20)
+            "It needs "
+                + Math.ceilDiv(used + bytes, 1 << 20)
                 + " MB. One statement may hold "
                 + (Limits.STATEMENT_MEMORY_BYTES >> 20)
                 + " MB, if the gateway has that much free.",

@@ -9,11 +9,16 @@ import org.jspecify.annotations.Nullable;
 /** One message from a client. It is a view of the reader's buffer, valid until the next read. */
 public final class Message {
   private final char type;
-  private final ByteBuffer body;
+  private final @Nullable ByteBuffer body;
 
-  Message(char type, ByteBuffer body) {
+  Message(char type, @Nullable ByteBuffer body) {
     this.type = type;
     this.body = body;
+  }
+
+  /** Returns a message that had to be dropped. Reading it fails, which fails its statement. */
+  static Message withoutRoom(char type) {
+    return new Message(type, null);
   }
 
   /** Reads a value that is laid out as a message is. */
@@ -27,22 +32,29 @@ public final class Message {
 
   /** Returns the bytes that have not been read. */
   public ByteBuffer rest() {
+    if (body == null) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          "out of memory for a large message",
+          "Other connections' large messages have filled the gateway.",
+          "Try again, or send fewer at a time.");
+    }
     return body;
   }
 
   public int int8() {
     require(1);
-    return body.get() & 0xff;
+    return rest().get() & 0xff;
   }
 
   public int int16() {
     require(2);
-    return body.getShort() & 0xffff;
+    return rest().getShort() & 0xffff;
   }
 
   public int int32() {
     require(4);
-    return body.getInt();
+    return rest().getInt();
   }
 
   /** Reads a length and that many bytes. A length of -1 is NULL. */
@@ -53,28 +65,29 @@ public final class Message {
     }
     require(length);
     byte[] value = new byte[length];
-    body.get(value);
+    rest().get(value);
     return value;
   }
 
   /** Reads text that ends with a zero byte. */
   public String string() {
-    int start = body.position();
+    ByteBuffer bytes = rest();
+    int start = bytes.position();
     int end = start;
-    while (end < body.limit() && body.get(end) != 0) {
+    while (end < bytes.limit() && bytes.get(end) != 0) {
       end++;
     }
-    if (end == body.limit()) {
+    if (end == bytes.limit()) {
       throw violation("invalid string in message");
     }
-    body.position(end + 1);
+    bytes.position(end + 1);
     return end == start
         ? ""
-        : Texts.fromUtf8(body.array(), body.arrayOffset() + start, end - start);
+        : Texts.fromUtf8(bytes.array(), bytes.arrayOffset() + start, end - start);
   }
 
   public void expectEnd() {
-    if (body.hasRemaining()) {
+    if (rest().hasRemaining()) {
       throw violation("invalid message format");
     }
   }
@@ -84,7 +97,7 @@ public final class Message {
   }
 
   private void require(int length) {
-    if (length < 0 || length > body.remaining()) {
+    if (length < 0 || length > rest().remaining()) {
       throw violation("insufficient data left in message");
     }
   }

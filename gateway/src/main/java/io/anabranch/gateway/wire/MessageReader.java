@@ -1,9 +1,8 @@
 package io.anabranch.gateway.wire;
 
-import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
-import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.gateway.limits.MessageRoom;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,15 +14,19 @@ public final class MessageReader implements AutoCloseable {
   private static final int BUFFER_BYTES = 16 * 1024;
   private static final int STARTUP_BYTES = 10_000;
 
+  /** A parameter is copied as it is parsed, decoded, made into a row and sent to a shard. */
+  private static final int PARAMETER_COPIES = 6;
+
   private final InputStream input;
-  private final MemoryBudget.Account memory;
+  private final MessageRoom.Place place;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int position;
   private int limit;
+  private char lastType;
 
-  public MessageReader(InputStream input, MemoryBudget memory) {
+  public MessageReader(InputStream input, MessageRoom room) {
     this.input = input;
-    this.memory = memory.open();
+    this.place = room.open();
   }
 
   /** Reads the first packet of a connection, which has no type. */
@@ -57,13 +60,17 @@ public final class MessageReader implements AutoCloseable {
 
   @Override
   public void close() {
-    memory.close();
+    place.leave();
   }
 
   private char type() {
-    memory.releaseAll();
+    // The parameters of a Bind are copied by the Execute that follows it, or follows its Describe.
+    if (lastType != 'B' && lastType != 'D') {
+      place.leave();
+    }
     fill(1);
-    return (char) (buffer[position++] & 0xff);
+    lastType = (char) (buffer[position++] & 0xff);
+    return lastType;
   }
 
   private Message body(char type, int maxBytes) {
@@ -79,19 +86,27 @@ public final class MessageReader implements AutoCloseable {
           "a message of " + length + " bytes is over the limit of " + maxBytes + " bytes");
     }
     if (length > buffer.length) {
-      return new Message(type, ByteBuffer.wrap(largeBody(length)));
+      if (place.take(length, type == 'B' ? PARAMETER_COPIES : 1)) {
+        return new Message(type, ByteBuffer.wrap(largeBody(length)));
+      }
+      skip(length);
+      return Message.withoutRoom(type);
     }
     fill(length);
     position += length;
     return new Message(type, ByteBuffer.wrap(buffer, position - length, length));
   }
 
-  private byte[] largeBody(int length) {
-    try {
-      memory.reserve(length, "a large message");
-    } catch (SqlException e) {
-      throw new FatalException(e);
+  private void skip(int length) {
+    for (int left = length; left > 0; ) {
+      fill(1);
+      int skipped = Math.min(left, limit - position);
+      position += skipped;
+      left -= skipped;
     }
+  }
+
+  private byte[] largeBody(int length) {
     byte[] body = new byte[length];
     int filled = limit - position;
     System.arraycopy(buffer, position, body, 0, filled);

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.gateway.limits.MessageRoom;
 import io.anabranch.gateway.session.Services;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Settings;
@@ -10,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,8 @@ import java.util.List;
  * Conversation}.
  */
 public final class SqlConnection {
+  private static final MessageRoom ROOM = new MessageRoom(64 << 20, Duration.ZERO);
+
   /** An error that the gateway sent. */
   public static final class Failure extends RuntimeException {
     public final String state;
@@ -42,7 +46,7 @@ public final class SqlConnection {
         new Conversation(
             session,
             new StatementCache(),
-            new MessageReader(InputStream.nullInputStream(), services.memory()),
+            new MessageReader(InputStream.nullInputStream(), ROOM),
             output);
   }
 
@@ -73,7 +77,7 @@ public final class SqlConnection {
     output.flush();
     var bytes = new ByteArrayInputStream(sent.toByteArray());
     sent.reset();
-    return new MessageReader(bytes, services.memory());
+    return new MessageReader(bytes, ROOM);
   }
 
   private static List<String> row(Message message) {

@@ -1,0 +1,61 @@
+package io.anabranch.gateway.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.MessageRoom;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class MessageReaderTest {
+  private static final int LARGE = 1 << 20;
+
+  private final MessageRoom room = new MessageRoom(2 * LARGE, Duration.ofMillis(50));
+
+  @Test
+  void aMessageWithNoRoomIsRefusedAndTheNextIsRead() {
+    reader(message('B', LARGE)).next();
+    reader(message('B', LARGE)).next();
+    MessageReader late = reader(message('B', LARGE), message('E', 4));
+
+    Message refused = late.next();
+    assertThat(refused.type()).isEqualTo('B');
+    assertThatThrownBy(refused::string)
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.OUT_OF_MEMORY));
+    assertThat(late.next().int32()).isZero();
+  }
+
+  @Test
+  void parametersKeepTheirRoomUntilTheyHaveBeenExecuted() {
+    reader(message('B', LARGE)).next();
+    MessageReader second =
+        reader(message('B', LARGE), message('D', 2), message('E', 5), message('S', 0));
+    second.next();
+    second.next();
+    second.next();
+    assertThat(room.open().take(LARGE, 1)).isFalse();
+    second.next();
+    assertThat(reader(message('B', LARGE)).next().rest().remaining()).isEqualTo(LARGE);
+  }
+
+  @Test
+  void aSmallMessageNeedsNoRoom() {
+    reader(message('B', LARGE)).next();
+    reader(message('B', LARGE)).next();
+    assertThat(reader(message('B', 60_000)).next().rest().remaining()).isEqualTo(60_000);
+  }
+
+  private MessageReader reader(byte[]... messages) {
+    return new MessageReader(
+        new ByteArrayInputStream(com.google.common.primitives.Bytes.concat(messages)), room);
+  }
+
+  private static byte[] message(char type, int length) {
+    return ByteBuffer.allocate(5 + length).put((byte) type).putInt(4 + length).array();
+  }
+}
