@@ -10,6 +10,7 @@ import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -245,6 +246,21 @@ final class BranchingTest {
     });
     assertHolds(branch, "1,62,x", "2,5,own", "3,20,c", "4,80,d");
     assertHolds(paused, "1,30,a", "2,20,b", "3,10,c");
+  }
+
+  @Test
+  void aBacklogOfManyPagesArrivesWholeAroundASwapAndAnOversizedEntry() {
+    String wide = "x".repeat(200_000);
+    pair.whileMirrorIsCutOff(() -> {
+      IntStream.range(10, 40).forEach(k -> pair.put(PRODUCTION, k + ",0," + wide));
+      pair.put(PRODUCTION, "5,5," + "y".repeat(17 << 20));
+      pair.ddl(PRODUCTION, "ALTER TABLE t RENAME v TO w");
+      IntStream.range(20, 50).forEach(k -> pair.put(PRODUCTION, k + ",1," + wide));
+    });
+    pair.await(branch);
+
+    assertThat(pair.rows(branch).equals(pair.rows(PRODUCTION))).isTrue();
+    assertThat(pair.rows(branch).size()).isEqualTo(44);
   }
 
   @Test

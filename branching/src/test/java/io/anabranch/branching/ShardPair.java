@@ -159,9 +159,15 @@ final class ShardPair implements AutoCloseable {
 
   /** Cuts the mirror off while production writes and trims its whole log. */
   void outrunMirror(Runnable writes) {
+    whileMirrorIsCutOff(() -> {
+      writes.run();
+      production.step(batch -> batch.trimLog(production.role.position(PRODUCTION)));
+    });
+  }
+
+  void whileMirrorIsCutOff(Runnable work) {
     network.lose((from, to) -> Set.of(from, to).equals(Set.of(PRODUCTION_NODE, BRANCH_NODE)));
-    writes.run();
-    production.step(batch -> batch.trimLog(production.role.position(PRODUCTION)));
+    work.run();
     network.lose((_, _) -> false);
   }
 

@@ -1,6 +1,7 @@
 package io.anabranch.net;
 
 import com.google.common.reflect.TypeToken;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
@@ -48,7 +49,10 @@ public final class Call<R> {
       if (reply.failed()) {
         fail(reply.failure());
       } else {
-        future.complete(Wire.decode(answerType, reply.body()));
+        future.complete(
+            answerType == Bytes.class
+                ? answerType.cast(reply.body())
+                : Wire.decode(answerType, reply.body()));
       }
     } catch (WireException e) {
       fail(new CallException.OutcomeUnknown("the answer is unreadable: " + e.getMessage()));

@@ -28,7 +28,8 @@ public record Envelope(int group, long tag, Bytes body) {
   }
 
   static <T> Bytes encode(Class<T> type, Object value) {
-    Bytes body = Wire.encode(type, type.cast(value));
+    // Plain bytes, such as the pieces of a file, are not worth a copy.
+    Bytes body = value instanceof Bytes plain ? plain : Wire.encode(type, type.cast(value));
     if (body.length() > Transport.MAX_MESSAGE_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
@@ -114,6 +115,7 @@ public final class Feeder {
   }
 
   private Done run() {
+    production.connect();
     while (!stopped) {
       try {
         step();
@@ -226,7 +228,7 @@ public final class Feeder {
     while (readAhead != null
         && meetingsWanted.isEmpty()
         && entries.stream().allMatch(LogEntry::isCommit)) {
-      CompletableFuture<Void> logged = propose(new MirrorCommand.ApplyCommits(bytesOf(entries)));
+      CompletableFuture<Void> logged = propose(new MirrorCommand.ApplyCommits(LogRun.of(entries)));
       entries = fetch(entries.getLast().tail(), applied, Duration.ZERO);
       host.scheduler().await(previous);
       Failpoints.reach("feed.applied");
@@ -239,7 +241,7 @@ public final class Feeder {
   /** Returns the entries after a tail, and starts to read on if production has more. */
   private List<LogEntry> fetch(LogTail received, long applied, Duration wait) {
     FeedRequests.LogPage page = read(received.position() + 1, wait);
-    List<LogEntry> entries = chain(received, page.entries());
+    List<LogEntry> entries = chain(received, page.run().entries());
     freshness.heard(page, entries, applied);
     if (page.firstHeld() > received.position() + 1) {
       fallOff("production has trimmed its log past position " + received.position());
@@ -266,13 +268,10 @@ public final class Feeder {
   private List<LogEntry> readSpool(View view) {
     LogTail applied = view.feed().applied();
     try {
-      return chain(
-          applied,
+      CompletableFuture<List<Bytes>> spooled =
           host.scheduler()
-              .await(
-                  host.scheduler()
-                      .offload(
-                          () -> view.store().readLog(applied.position() + 1, SPOOL_READ_BYTES))));
+              .offload(() -> view.store().readLog(applied.position() + 1, SPOOL_READ_BYTES));
+      return chain(applied, host.scheduler().await(spooled).stream().map(LogEntry::new).toList());
     } catch (StoreException e) {
       if (e.kind() == StoreException.Kind.DAMAGED) {
         host.shard()
@@ -284,8 +283,7 @@ public final class Feeder {
   }
 
   /** Returns the entries, once they are known to continue a tail. */
-  private List<LogEntry> chain(LogTail tail, List<Bytes> bytes) {
-    List<LogEntry> entries = bytes.stream().map(LogEntry::new).toList();
+  private List<LogEntry> chain(LogTail tail, List<LogEntry> entries) {
     for (LogEntry entry : entries) {
       if (!entry.intact()) {
         throw new SqlException(
@@ -317,10 +315,6 @@ public final class Feeder {
             host.shard().loop());
   }
 
-  private static List<Bytes> bytesOf(List<LogEntry> entries) {
-    return entries.stream().map(LogEntry::bytes).toList();
-  }
-
   private void fallOff(String reason) {
     offTheLog = true;
     throw new SqlException(
@@ -335,7 +329,7 @@ public final class Feeder {
       throw new SqlException(
           SqlState.DISK_FULL, "the branch shard has no room to spool production's log");
     }
-    log(new MirrorCommand.Spool(bytesOf(entries)));
+    log(new MirrorCommand.Spool(LogRun.of(entries)));
   }
 
   /** Applies entries up to the first that must wait, and returns how many that was. */
@@ -343,14 +337,13 @@ public final class Feeder {
     int done = 0;
     while (done < entries.size()) {
       long limit = meeting == null ? Long.MAX_VALUE : meeting.pinned().position();
-      List<Bytes> commits =
+      List<LogEntry> commits =
           entries.stream()
               .skip(done)
               .takeWhile(entry -> entry.isCommit() && entry.position() <= limit)
-              .map(LogEntry::bytes)
               .toList();
       if (!commits.isEmpty()) {
-        log(new MirrorCommand.ApplyCommits(commits));
+        log(new MirrorCommand.ApplyCommits(LogRun.of(commits)));
         done += commits.size();
       } else if (entries.get(done).position() <= limit && mayApply(entries.get(done))) {
         log(new MirrorCommand.ApplyEvent(entries.get(done++).bytes()));

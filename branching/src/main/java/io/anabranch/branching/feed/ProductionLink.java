@@ -3,6 +3,7 @@ package io.anabranch.branching.feed;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogRun;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -47,6 +48,11 @@ public final class ProductionLink {
     router.call(shard, request);
   }
 
+  /** Spares the first branch the handshake, which takes a cold process a tenth of a second. */
+  void connect() {
+    router.call(shard, new FeedRequests.ReadLog(Long.MAX_VALUE, 0, 0));
+  }
+
   /** Reads the change log, with an oversized entry put together again. */
   public FeedRequests.LogPage readLog(long from, Duration wait) {
     FeedRequests.LogPage page = readNow(from);
@@ -56,14 +62,13 @@ public final class ProductionLink {
     if (page.bytesLeft() == 0) {
       return page;
     }
-    ByteBuffer entry = ByteBuffer.allocate(page.entries().getFirst().length() + page.bytesLeft());
-    while (!page.entries().isEmpty()) {
-      entry.put(page.entries().getFirst().array());
-      if (!entry.hasRemaining()) {
+    ByteBuffer run = ByteBuffer.allocate(page.run().bytes().length() + page.bytesLeft());
+    while (page.run().bytes().length() > 0) {
+      if (!run.put(page.run().bytes().array()).hasRemaining()) {
         return new FeedRequests.LogPage(
-            List.of(Bytes.wrap(entry.array())), 0, page.firstHeld(), page.lastPosition());
+            page.firstHeld(), page.lastPosition(), 0, new LogRun(Bytes.wrap(run.array())));
       }
-      page = ask(new FeedRequests.ReadLog(from, entry.position(), 0));
+      page = ask(new FeedRequests.ReadLog(from, run.position(), 0));
     }
     return page;
   }

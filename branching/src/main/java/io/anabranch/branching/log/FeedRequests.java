@@ -10,7 +10,6 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.files.FileManifest;
-import java.util.List;
 import java.util.NavigableMap;
 
 /** All that a branch node may ask of a production shard. None of it changes production. */
@@ -33,9 +32,9 @@ public final class FeedRequests {
   /**
    * Entries from the position asked for, or none if the log no longer holds it.
    *
-   * @param bytesLeft above zero when the one entry given is a slice of an oversized one
+   * @param bytesLeft above zero when the run is a slice of one that holds an oversized entry
    */
-  public record LogPage(List<Bytes> entries, int bytesLeft, long firstHeld, long lastPosition) {}
+  public record LogPage(long firstHeld, long lastPosition, int bytesLeft, LogRun run) {}
 
   /** Asks one replica to keep a checkpoint for as long as it is being read. */
   public record LeaseCheckpoint(long leastPosition) implements Bulk<Checkpoint> {}

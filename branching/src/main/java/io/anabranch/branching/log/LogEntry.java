@@ -4,7 +4,10 @@ import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.store.Batch;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -12,13 +15,29 @@ import java.util.Arrays;
  * format, whether it is a commit, position, the previous entry's checksum, and the time. The event
  * follows, and then a checksum of all of it.
  */
-public record LogEntry(Bytes bytes) {
+public final class LogEntry {
   private static final byte FORMAT = 1;
   private static final int COMMIT_AT = 1;
   private static final int POSITION_AT = 2;
   private static final int PREVIOUS_AT = POSITION_AT + Long.BYTES;
   private static final int TIME_AT = PREVIOUS_AT + Long.BYTES;
   private static final int EVENT_AT = TIME_AT + Long.BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private final byte[] array;
+  private final int start;
+  private final int length;
+
+  public LogEntry(Bytes bytes) {
+    this(bytes.array(), 0, bytes.length());
+  }
+
+  LogEntry(byte[] array, int start, int length) {
+    this.array = array;
+    this.start = start;
+    this.length = length;
+  }
 
   /** Returns the entry that follows a tail. */
   public static LogEntry after(LogTail tail, long epochMillis, LogEvent event) {
@@ -26,15 +45,16 @@ public record LogEntry(Bytes bytes) {
     ByteBuffer frame = ByteBuffer.allocate(EVENT_AT + body.length + Long.BYTES);
     frame.put(FORMAT).put((byte) (event instanceof LogEvent.Commit ? 1 : 0));
     frame.putLong(tail.position() + 1).putLong(tail.checksum()).putLong(epochMillis).put(body);
-    frame.putLong(checksum(frame.array()));
-    return new LogEntry(Bytes.wrap(frame.array()));
+    LogEntry entry = new LogEntry(Bytes.wrap(frame.array()));
+    frame.putLong(entry.computeChecksum());
+    return entry;
   }
 
   /** Returns whether the entry is whole and in a known format. Ask before anything else. */
   public boolean intact() {
-    return bytes.length() >= EVENT_AT + Long.BYTES
-        && bytes.array()[0] == FORMAT
-        && checksum(bytes.array()) == longAt(bytes.length() - Long.BYTES);
+    return length >= EVENT_AT + Long.BYTES
+        && array[start] == FORMAT
+        && computeChecksum() == longAt(length - Long.BYTES);
   }
 
   /** Returns false for a gap, a repeat or another history. */
@@ -47,28 +67,39 @@ public record LogEntry(Bytes bytes) {
   }
 
   public boolean isCommit() {
-    return bytes.array()[COMMIT_AT] == 1;
+    return array[start + COMMIT_AT] == 1;
   }
 
   public LogTail tail() {
-    return new LogTail(position(), longAt(bytes.length() - Long.BYTES), longAt(TIME_AT));
+    return new LogTail(position(), longAt(length - Long.BYTES), longAt(TIME_AT));
   }
 
   public LogEvent event() {
-    return Wire.decode(
-        LogEvent.class,
-        Bytes.wrap(Arrays.copyOfRange(bytes.array(), EVENT_AT, bytes.length() - Long.BYTES)));
+    return Wire.decode(LogEvent.class, array, start + EVENT_AT, length - EVENT_AT - Long.BYTES);
+  }
+
+  public Bytes bytes() {
+    return Bytes.wrap(
+        length == array.length ? array : Arrays.copyOfRange(array, start, start + length));
   }
 
   public void appendTo(Batch batch) {
-    batch.appendLog(position(), longAt(TIME_AT), bytes);
+    batch.appendLog(position(), longAt(TIME_AT), bytes());
+  }
+
+  int length() {
+    return length;
+  }
+
+  void copyTo(ByteBuffer target) {
+    target.put(array, start, length);
   }
 
   private long longAt(int offset) {
-    return ByteBuffer.wrap(bytes.array()).getLong(offset);
+    return (long) LONGS.get(array, start + offset);
   }
 
-  private static long checksum(byte[] frame) {
-    return Hashing.farmHashFingerprint64().hashBytes(frame, 0, frame.length - Long.BYTES).asLong();
+  private long computeChecksum() {
+    return Hashing.farmHashFingerprint64().hashBytes(array, start, length - Long.BYTES).asLong();
   }
 }

@@ -3,10 +3,10 @@ package io.anabranch.branching.mirror;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogRun;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.TreeId;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +26,10 @@ public sealed interface MirrorCommand {
   record AdoptSeed(long generation) implements MirrorCommand {}
 
   /** Keeps entries that cannot be applied yet, so that production may trim them. */
-  record Spool(List<Bytes> entries) implements MirrorCommand {}
+  record Spool(LogRun run) implements MirrorCommand {}
 
   /** Applies production's commits. */
-  record ApplyCommits(List<Bytes> entries) implements MirrorCommand {}
+  record ApplyCommits(LogRun run) implements MirrorCommand {}
 
   /** Applies one of production's markers or schema events. */
   record ApplyEvent(Bytes entry) implements MirrorCommand {}

@@ -6,6 +6,7 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
@@ -54,8 +55,8 @@ public final class MirrorMachine {
       case MirrorCommand.Want want -> want(batch, want);
       case MirrorCommand.BeginSeed begin -> beginSeed(batch, begin);
       case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);
-      case MirrorCommand.Spool(List<Bytes> entries) -> spool(batch, entries);
-      case MirrorCommand.ApplyCommits(List<Bytes> entries) -> applyCommits(batch, entries);
+      case MirrorCommand.Spool(LogRun run) -> spool(batch, run.entries());
+      case MirrorCommand.ApplyCommits(LogRun run) -> applyCommits(batch, run.entries());
       case MirrorCommand.ApplyEvent(Bytes entry) -> applyEvent(batch, new LogEntry(entry));
       case MirrorCommand.CaughtUp caughtUp -> {
         if (isAwaited(caughtUp)) {
@@ -166,10 +167,9 @@ public final class MirrorMachine {
     Failpoints.reach("seed.adopted");
   }
 
-  private void spool(Batch batch, List<Bytes> entries) {
+  private void spool(Batch batch, List<LogEntry> entries) {
     LogTail received = data.feed().received();
-    for (Bytes bytes : entries) {
-      LogEntry entry = new LogEntry(bytes);
+    for (LogEntry entry : entries) {
       if (data.mirror().wanted() && entry.follows(received)) {
         entry.appendTo(batch);
         received = entry.tail();
@@ -193,10 +193,9 @@ public final class MirrorMachine {
     return data.mirror().tables() != null && data.mirror().seed() == null && entry.follows(applied);
   }
 
-  private void applyCommits(Batch batch, List<Bytes> entries) {
+  private void applyCommits(Batch batch, List<LogEntry> entries) {
     LogTail applied = data.feed().applied();
-    for (Bytes bytes : entries) {
-      LogEntry entry = new LogEntry(bytes);
+    for (LogEntry entry : entries) {
       if (follows(entry, applied)) {
         data.tables().write(batch, ((LogEvent.Commit) entry.event()).changes());
         applied = entry.tail();

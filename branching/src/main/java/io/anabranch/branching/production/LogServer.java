@@ -1,7 +1,10 @@
 package io.anabranch.branching.production;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.model.change.SchemaChange;
@@ -65,25 +68,20 @@ record LogServer(
     LogExtent held = store.logExtent();
     long first = held.first() <= held.last() ? held.first() : last + 1;
     if (read.from() < first || read.from() > last) {
-      return CompletableFuture.completedFuture(new FeedRequests.LogPage(List.of(), 0, first, last));
+      return CompletableFuture.completedFuture(
+          new FeedRequests.LogPage(first, last, 0, new LogRun(Bytes.EMPTY)));
     }
     return host.scheduler()
         .offload(() -> {
-          List<Bytes> entries = entries(store, read.from());
-          if (entries.isEmpty() || entries.getFirst().length() <= SLICE_BYTES) {
-            return new FeedRequests.LogPage(
-                entries.stream().takeWhile(entry -> entry.length() <= SLICE_BYTES).toList(),
-                0,
-                first,
-                last);
+          // Only an entry that is a page by itself can be larger than a slice.
+          LogRun run = LogRun.of(Lists.transform(entries(store, read.from()), LogEntry::new));
+          byte[] whole = run.bytes().array();
+          if (whole.length <= SLICE_BYTES) {
+            return new FeedRequests.LogPage(first, last, 0, run);
           }
-          byte[] entry = entries.getFirst().array();
-          int end = Math.min(entry.length, read.offset() + SLICE_BYTES);
-          return new FeedRequests.LogPage(
-              List.of(Bytes.wrap(Arrays.copyOfRange(entry, read.offset(), end))),
-              entry.length - end,
-              first,
-              last);
+          int end = Math.min(whole.length, read.offset() + SLICE_BYTES);
+          Bytes slice = Bytes.wrap(Arrays.copyOfRange(whole, read.offset(), end));
+          return new FeedRequests.LogPage(first, last, whole.length - end, new LogRun(slice));
         });
   }
 

@@ -38,12 +38,11 @@ final class Rewind {
   static Optional<Rewind> read(ProductionLink production, LogTail to, long from) {
     Rewind rewind = new Rewind();
     for (LogTail tail = to; tail.position() < from; ) {
-      List<Bytes> page = production.readLog(tail.position() + 1, Duration.ZERO).entries();
+      List<LogEntry> page = production.readLog(tail.position() + 1, Duration.ZERO).run().entries();
       if (page.isEmpty()) {
         return Optional.empty();
       }
-      for (LogEntry entry :
-          page.stream().limit(from - tail.position()).map(LogEntry::new).toList()) {
+      for (LogEntry entry : page.stream().limit(from - tail.position()).toList()) {
         if (!entry.intact() || !entry.follows(tail) || !rewind.add(entry.event())) {
           return Optional.empty();
         }

@@ -5,9 +5,9 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks one source for pieces, and moves to the next when it fails. */
@@ -17,7 +17,7 @@ final class ChunkSource {
   private static final int ROUNDS = 3;
 
   /** A request in flight. */
-  record Pending(Chunks.Read read, CompletableFuture<Chunks.Answer> answer) {}
+  record Pending(Chunks.Read read, CompletableFuture<Bytes> answer) {}
 
   private final Transport transport;
   private final Scheduler scheduler;
@@ -36,25 +36,25 @@ final class ChunkSource {
     return new Pending(read, call(current, read));
   }
 
-  /** Returns the checked piece, or nothing when the receiver already holds it. */
-  Optional<Bytes> await(Pending pending) {
+  /** Returns the checked piece, which is empty when the receiver already holds it. */
+  ByteBuffer await(Pending pending) {
     try {
-      return check(pending.read, scheduler.await(pending.answer));
+      return pending.read.pieceOf(scheduler.await(pending.answer));
     } catch (CallException | FileTransfer.SourceGoneException e) {
       return askEach(pending.read);
     }
   }
 
-  private Optional<Bytes> askEach(Chunks.Read read) {
+  private ByteBuffer askEach(Chunks.Read read) {
     int first = current;
     for (int round = 1; ; round++) {
       CallException failure = null;
       for (int i = 0; i < sources.size(); i++) {
         int source = (first + i) % sources.size();
         try {
-          Chunks.Answer answer = scheduler.await(call(source, read));
-          if (!(answer instanceof Chunks.Gone)) {
-            Optional<Bytes> piece = check(read, answer);
+          Bytes answer = scheduler.await(call(source, read));
+          if (!answer.equals(Chunks.GONE)) {
+            ByteBuffer piece = read.pieceOf(answer);
             current = source;
             return piece;
           }
@@ -72,20 +72,7 @@ final class ChunkSource {
     }
   }
 
-  private CompletableFuture<Chunks.Answer> call(int source, Chunks.Read read) {
+  private CompletableFuture<Bytes> call(int source, Chunks.Read read) {
     return transport.call(sources.get(source), group, read, TIMEOUT);
-  }
-
-  private static Optional<Bytes> check(Chunks.Read read, Chunks.Answer answer) {
-    return switch (answer) {
-      case Chunks.Gone _ -> throw new FileTransfer.SourceGoneException(read.id());
-      case Chunks.Same _ -> Optional.empty();
-      case Chunks.Data(int checksum, Bytes bytes) -> {
-        if (bytes.length() != read.length() || Chunks.checksum(bytes.array()) != checksum) {
-          throw new CallException.OutcomeUnknown("a piece of " + read.file() + " arrived damaged");
-        }
-        yield Optional.of(bytes);
-      }
-    };
   }
 }

@@ -1,9 +1,12 @@
 package io.anabranch.net.files;
 
+import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.QuietDisk;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,15 +14,20 @@ import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** How a file travels: as pieces that the receiver asks for, each with a checksum. */
+/**
+ * How a file travels: as pieces that the receiver asks for. An answer is the piece followed by its
+ * checksum, the checksum alone if the receiver holds that piece, or empty if the file is gone. It
+ * is plain bytes, which the transport need not copy to encode.
+ */
 final class Chunks {
   static final int BYTES = QuietDisk.PIECE_BYTES;
+  static final Bytes GONE = Bytes.EMPTY;
 
   private Chunks() {}
 
   /** Asks for a piece. A receiver that resumes gives the checksum of what it holds there. */
   record Read(String id, String file, long offset, int length, @Nullable Integer held)
-      implements Request<Answer> {
+      implements Request<Bytes> {
     Read {
       FileManifest.requirePlainName(file);
       Objects.checkIndex(length, BYTES + 1);
@@ -29,32 +37,49 @@ final class Chunks {
     public Lane lane() {
       return Lane.BULK;
     }
+
+    Bytes answerFrom(FileChannel source) throws IOException {
+      var answer = ByteBuffer.allocate(length + Integer.BYTES);
+      int checksum = checksum(fill(answer.slice(0, length), source, offset));
+      return Objects.equals(held, checksum)
+          ? Bytes.wrap(Ints.toByteArray(checksum))
+          : Bytes.wrap(answer.putInt(length, checksum).array());
+    }
+
+    /** Returns the checked piece, which is empty if the receiver holds it. */
+    ByteBuffer pieceOf(Bytes answer) {
+      if (answer.equals(GONE)) {
+        throw new FileTransfer.SourceGoneException(id);
+      }
+      if (held != null && answer.equals(Bytes.wrap(Ints.toByteArray(held)))) {
+        return ByteBuffer.allocate(0);
+      }
+      var whole = ByteBuffer.wrap(answer.array());
+      if (answer.length() != length + Integer.BYTES
+          || checksum(whole.slice(0, length)) != whole.getInt(length)) {
+        throw new CallException.OutcomeUnknown("a piece of " + file + " arrived damaged");
+      }
+      return whole.slice(0, length);
+    }
   }
 
-  sealed interface Answer {}
+  static int checksum(FileChannel file, long offset, int length) throws IOException {
+    return checksum(fill(ByteBuffer.allocate(length), file, offset));
+  }
 
-  /** The bytes come last, so that the encoder sizes its buffer exactly and copies them once. */
-  record Data(int checksum, Bytes bytes) implements Answer {}
-
-  /** What the receiver holds is right. */
-  record Same() implements Answer {}
-
-  /** The source no longer has the file. */
-  record Gone() implements Answer {}
-
-  static int checksum(byte[] bytes) {
+  private static int checksum(ByteBuffer bytes) {
     var crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();
   }
 
-  static byte[] read(FileChannel file, long offset, int length) throws IOException {
-    var buffer = ByteBuffer.allocate(length);
+  private static ByteBuffer fill(ByteBuffer buffer, FileChannel file, long offset)
+      throws IOException {
     while (buffer.hasRemaining()) {
       if (file.read(buffer, offset + buffer.position()) < 0) {
-        throw new java.io.EOFException();
+        throw new EOFException();
       }
     }
-    return buffer.array();
+    return buffer.flip();
   }
 }

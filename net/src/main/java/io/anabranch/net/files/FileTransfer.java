@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -65,10 +64,7 @@ public final class FileTransfer {
         readers,
         (_, read) ->
             scheduler.offload(() ->
-                folders
-                    .apply(read.id())
-                    .map(folder -> read(folder, read))
-                    .orElseGet(Chunks.Gone::new)));
+                folders.apply(read.id()).map(folder -> read(folder, read)).orElse(Chunks.GONE)));
   }
 
   /**
@@ -103,15 +99,11 @@ public final class FileTransfer {
     return Files.exists(folder) ? folder : partial(folder).resolve(FolderFetch.WHOLE);
   }
 
-  private static Chunks.Answer read(Path folder, Chunks.Read read) {
+  private static Bytes read(Path folder, Chunks.Read read) {
     try (var file = FileChannel.open(folder.resolve(read.file()))) {
-      byte[] bytes = Chunks.read(file, read.offset(), read.length());
-      int checksum = Chunks.checksum(bytes);
-      return Objects.equals(read.held(), checksum)
-          ? new Chunks.Same()
-          : new Chunks.Data(checksum, Bytes.wrap(bytes));
+      return read.answerFrom(file);
     } catch (NoSuchFileException | EOFException e) {
-      return new Chunks.Gone();
+      return Chunks.GONE;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

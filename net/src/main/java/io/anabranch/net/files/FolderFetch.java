@@ -1,6 +1,5 @@
 package io.anabranch.net.files;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -162,21 +160,23 @@ final class FolderFetch {
         int length = (int) Math.min(Chunks.BYTES, file.bytes() - offset);
         Integer held =
             offset + length <= resumable
-                ? onDisk(() -> Chunks.checksum(Chunks.read(channel, offset, length)))
+                ? onDisk(() -> Chunks.checksum(channel, offset, length))
                 : null;
         inFlight.add(source.ask(new Chunks.Read(manifest.id(), file.name(), offset, length, held)));
         asked += length;
       }
       var next = inFlight.remove();
-      Optional<Bytes> piece = source.await(next);
+      ByteBuffer piece = source.await(next);
       requireWanted();
-      piece.ifPresent(bytes -> onDisk(() -> write(channel, next.read().offset(), bytes)));
+      if (piece.hasRemaining()) {
+        onDisk(() -> write(channel, next.read().offset(), piece));
+      }
       progress.accept(bytesHeld.addAndGet(next.read().length()));
     }
   }
 
-  private static Done write(FileChannel channel, long offset, Bytes bytes) throws IOException {
-    var buffer = ByteBuffer.wrap(bytes.array());
+  private static Done write(FileChannel channel, long offset, ByteBuffer buffer)
+      throws IOException {
     while (buffer.hasRemaining()) {
       channel.write(buffer, offset + buffer.position());
     }
