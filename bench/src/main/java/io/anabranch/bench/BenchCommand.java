@@ -1,5 +1,6 @@
 package io.anabranch.bench;
 
+
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.anabranch.api.ApiClient;
@@ -183,7 +184,9 @@ public final class BenchCommand implements Callable<Integer> {
       int shardCount = Math.max(1, (shards == 0 ? USUAL_SHARDS : shards) * cores.count() / first);
       var peers =
           new Peers(context, settings.forCores(cores.count(), first), cores, new Cores(loadCores));
-      all = all.and(peers.run(only, shardCount, replicas, mysqld));
+      // Three replicas of both clusters on a core or two would measure only their crowding.
+      int copies = cores.equals(sizes.getFirst()) ? replicas : 1;
+      all = all.and(peers.run(only, shardCount, copies, mysqld));
     }
     return all.print(context.json());
   }

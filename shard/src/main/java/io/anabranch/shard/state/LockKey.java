@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;
@@ -20,13 +21,19 @@ public record LockKey(DatabaseId database, Kind kind, long object, Bytes value) 
     ADVISORY
   }
 
-  /** Neighbouring keys collide often under the usual hash of bytes, and a load locks many. */
+  /**
+   * A load locks many neighbouring keys. They would collide often under the usual hash of bytes,
+   * and miss the processor's cache under a random one, so they get neighbouring hashes.
+   */
   @Override
   public int hashCode() {
-    return Long.hashCode(
-        Hashing.farmHashFingerprint64().hashBytes(value.array()).asLong()
-            + 31 * object
-            + database.value());
+    int last = value.length() - 1;
+    long bytes =
+        last < 0
+            ? 0
+            : Hashing.farmHashFingerprint64().hashBytes(value.array(), 0, last).asLong()
+                + Byte.toUnsignedInt(value.array()[last]);
+    return Long.hashCode(bytes + 31 * object + database.value());
   }
 
   @Override
