@@ -3,6 +3,7 @@ package io.anabranch.protocol.client;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Request;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -11,6 +12,7 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
 import io.anabranch.protocol.sql.StatementRequests.Commit;
+import io.anabranch.protocol.sql.StatementRequests.CommitPair;
 import io.anabranch.protocol.sql.StatementRequests.Committed;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.Participant;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,18 +162,20 @@ public final class Transaction {
     Participant decider = participants.get((int) (id.sequence() % participants.size()));
     List<Participant> others =
         participants.stream().filter(other -> other.shard() != decider.shard()).toList();
-    Seen seen = cluster.seen(decider.shard());
     Duration patience = Router.PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(rowsAffected));
+    var decision =
+        new Commit(decider.step(), others, patience, cluster.seen(decider.shard()), false);
+    boolean pair = others.size() == 1;
+    Participant driver = pair ? others.getFirst() : decider;
+    Seen seen = cluster.seen(driver.shard());
+    Function<Boolean, Request<Committed>> request =
+        repeated -> {
+          Commit commit = repeated ? decision.again() : decision;
+          return pair ? new CommitPair(driver.step(), seen, decider.shard(), commit) : commit;
+        };
     Committed committed =
-        session.awaitCommit(
-            false,
-            cluster
-                .router()
-                .callWith(
-                    decider.shard(),
-                    repeated -> new Commit(decider.step(), others, patience, seen, repeated),
-                    patience));
-    cluster.saw(decider.shard(), committed.seen());
+        session.awaitCommit(false, cluster.router().callWith(driver.shard(), request, patience));
+    cluster.saw(driver.shard(), committed.seen());
     session.committed(committed.positions());
   }
 
@@ -225,6 +230,7 @@ public final class Transaction {
       session.cancellation().check();
       answer = cluster.await(send(shard, request));
     }
+    cluster.saw(shard, answer.seen());
     Page page = session.database().pageOf(shard, answer.reply());
     Part part = join(shard);
     part.token = answer.token();

@@ -127,6 +127,15 @@ public final class StatementRequests {
   /** Commits on this shard and on the others, all or none. This shard decides. */
   public record Commit(
       Step step, List<Participant> others, Duration patience, Seen seen, boolean repeated)
+      implements Request<Committed> {
+    /** Returns this request, for when an earlier copy may have arrived. */
+    public Commit again() {
+      return new Commit(step, others, patience, seen, true);
+    }
+  }
+
+  /** Commits on this shard and on one other, which decides. This shard passes the decision on. */
+  public record CommitPair(Step step, Seen seen, int decider, Commit decision)
       implements Request<Committed> {}
 
   /** The commit's position on each shard on which it wrote. */

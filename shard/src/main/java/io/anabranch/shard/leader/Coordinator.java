@@ -11,6 +11,7 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.Committed;
 import io.anabranch.protocol.sql.StatementRequests.Participant;
+import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.leader.PeerRequests.Conclude;
 import io.anabranch.shard.leader.PeerRequests.Verdict;
@@ -53,7 +54,45 @@ final class Coordinator {
     this.cuts = cuts;
   }
 
+  /** Fails if a transaction of which there is no trace may have committed all the same. */
+  static void requireRemembered(Term term, TransactionId id, Seen seen, boolean repeated) {
+    if (repeated && term.state().mayHaveForgotten(id, seen.logIndex())) {
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "it is no longer known whether the transaction committed");
+    }
+  }
+
+  /** Serves a gateway: has the others prepare, decides, and waits until they have applied it. */
   CompletableFuture<Committed> commit(Commit request) {
+    return decideOnce(request, request.others())
+        .thenCompose(decided ->
+            conclude(request.step().transaction(), shardsOf(request))
+                .thenApply(elsewhere -> {
+                  var positions = new TreeMap<>(elsewhere);
+                  positions.putAll(decided.positions());
+                  return committed(positions);
+                }));
+  }
+
+  /**
+   * Serves a {@link PairCommit}, which has prepared and will apply the decision itself. The next
+   * tick makes sure that it did.
+   */
+  CompletableFuture<Committed> decide(PeerRequests.Decide request) {
+    try {
+      return decideOnce(request.commit(), List.of());
+    } catch (SqlException refusal) {
+      // The caller's rows are not free until the transaction is gone from here.
+      ShardTransaction refused = transactions.find(request.commit().step().transaction());
+      if (refused != null && refused.stage == ShardTransaction.Stage.OPEN) {
+        transactions.end(refused);
+      }
+      throw refusal;
+    }
+  }
+
+  private CompletableFuture<Committed> decideOnce(Commit request, List<Participant> unprepared) {
     cuts.observe(request.seen().cutId());
     TransactionId id = request.step().transaction();
     ShardTransaction known = transactions.find(id);
@@ -62,18 +101,14 @@ final class Coordinator {
     }
     Receipt receipt = term.state().receiptOf(id);
     if (receipt != null) {
-      return acknowledge(id, receipt.position(), receipt.others());
+      return CompletableFuture.completedFuture(committedHere(receipt.position()));
     }
-    if (known == null
-        && request.repeated()
-        && term.state().mayHaveForgotten(id, request.seen().logIndex())) {
-      throw new SqlException(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "it is no longer known whether the transaction committed");
+    if (known == null) {
+      requireRemembered(term, id, request.seen(), request.repeated());
     }
     ShardTransaction transaction = transactions.enter(request.step());
     transaction.stage = ShardTransaction.Stage.COMMITTING;
-    transaction.committed = decide(transaction, request.others(), request.patience());
+    transaction.committed = decide(transaction, request, unprepared);
     return transaction.committed;
   }
 
@@ -117,11 +152,16 @@ final class Coordinator {
   }
 
   private CompletableFuture<Committed> decide(
-      ShardTransaction transaction, List<Participant> participants, Duration patience) {
-    List<Integer> others = participants.stream().map(Participant::shard).toList();
+      ShardTransaction transaction, Commit request, List<Participant> unprepared) {
+    List<Integer> others = shardsOf(request);
     // Giving up early leaves the time to tell the gateway that nothing was committed.
-    return prepare(participants, patience.dividedBy(2))
-        .thenCompose(_ -> committer.commit(transaction, null, others))
+    return prepare(unprepared, request.patience().dividedBy(2))
+        .thenCompose(_ -> {
+          if (!others.isEmpty()) {
+            Failpoints.reach("commit.deciding");
+          }
+          return committer.commit(transaction, null, others);
+        })
         .whenComplete((_, failure) -> {
           if (failure != null && Futures.cause(failure) instanceof SqlException) {
             transactions.end(transaction);
@@ -132,11 +172,11 @@ final class Coordinator {
                 .thenRun(() -> others.forEach(shard -> term.shard().router().call(shard, abort)));
           }
         })
-        .thenCompose(position -> {
+        .thenApply(position -> {
           if (!others.isEmpty()) {
             Failpoints.reach("commit.decided");
           }
-          return acknowledge(transaction.id, position, others);
+          return committedHere(position);
         });
   }
 
@@ -159,23 +199,21 @@ final class Coordinator {
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.allOf(promises)
-        .thenRun(() -> {
-          Failpoints.reach("commit.deciding");
-          outcome.complete(null);
-        });
+    CompletableFuture.allOf(promises).thenRun(() -> outcome.complete(null));
     return outcome;
   }
 
-  private CompletableFuture<Committed> acknowledge(
-      TransactionId id, long position, List<Integer> others) {
-    return conclude(id, others)
-        .thenApply(elsewhere -> {
-          var positions = new TreeMap<>(elsewhere);
-          positions.put(term.shard().shard(), position);
-          positions.values().removeIf(value -> value == StatementRequests.NO_POSITION);
-          return new Committed(positions, cuts.seen());
-        });
+  private static List<Integer> shardsOf(Commit request) {
+    return request.others().stream().map(Participant::shard).toList();
+  }
+
+  private Committed committedHere(long position) {
+    return committed(new TreeMap<>(Map.of(term.shard().shard(), position)));
+  }
+
+  private Committed committed(SortedMap<Integer, Long> positions) {
+    positions.values().removeIf(position -> position == StatementRequests.NO_POSITION);
+    return new Committed(positions, cuts.seen());
   }
 
   private CompletableFuture<SortedMap<Integer, Long>> conclude(

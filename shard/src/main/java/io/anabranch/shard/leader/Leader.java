@@ -33,6 +33,7 @@ public final class Leader {
   final Statements statements;
   final Coordinator coordinator;
   final Participation participation;
+  final PairCommit pairs;
   final Deadlocks deadlocks;
   final Switches switches;
 
@@ -58,6 +59,7 @@ public final class Leader {
     statements = new Statements(term, transactions, reads, committer, cuts, succession);
     coordinator = new Coordinator(term, transactions, committer, cuts);
     participation = new Participation(term, transactions, committer, cuts);
+    pairs = new PairCommit(term, transactions, participation, cuts);
     deadlocks = new Deadlocks(term, transactions);
     switches = new Switches(term, gates, cuts, survey);
     gates.resume();

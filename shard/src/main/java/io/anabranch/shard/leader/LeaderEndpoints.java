@@ -86,6 +86,10 @@ public final class LeaderEndpoints {
         StatementRequests.Commit.class,
         gateways,
         (leader, request) -> leader.coordinator.commit(request));
+    serve(
+        StatementRequests.CommitPair.class,
+        gateways,
+        (leader, request) -> leader.pairs.commit(request));
     serveAtOnce(
         StatementRequests.KeepAlive.class,
         gateways,
@@ -138,6 +142,8 @@ public final class LeaderEndpoints {
         PeerRequests.Prepare.class,
         shards,
         (leader, request) -> leader.participation.prepare(request));
+    serve(
+        PeerRequests.Decide.class, shards, (leader, request) -> leader.coordinator.decide(request));
     serve(
         PeerRequests.Conclude.class,
         shards,

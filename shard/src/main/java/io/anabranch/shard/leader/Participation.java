@@ -84,14 +84,18 @@ final class Participation {
       if (record != null
           && ++transaction.idleTicks >= INQUIRY_TICKS
           && inquiring.add(transaction.id)) {
-        term.call(record.decider(), new PeerRequests.Inquire(transaction.id), Router.PATIENCE)
-            .whenComplete((verdict, _) -> {
-              inquiring.remove(transaction.id);
-              if (verdict == Verdict.ABORTED) {
-                conclude(new Conclude(transaction.id, false, 0));
-              }
-            });
+        inquire(transaction.id, record.decider()).thenRun(() -> inquiring.remove(transaction.id));
       }
     }
+  }
+
+  /** Asks the decider, and aborts if it says so. Completes whatever comes of that. */
+  CompletableFuture<?> inquire(TransactionId id, int decider) {
+    return term.call(decider, new PeerRequests.Inquire(id), Router.PATIENCE)
+        .thenCompose(verdict ->
+            verdict == Verdict.ABORTED
+                ? conclude(new Conclude(id, false, 0))
+                : CompletableFuture.completedFuture(null))
+        .exceptionally(_ -> null);
   }
 }

@@ -18,6 +18,13 @@ public final class PeerRequests {
   /** Asks a participant to promise that it can commit. */
   public record Prepare(StatementRequests.Step step, int decider) implements Request<Done> {}
 
+  /**
+   * Asks for a decision, from the only participant, which has prepared. The answer has the deciding
+   * shard's position alone.
+   */
+  public record Decide(StatementRequests.Commit commit)
+      implements Request<StatementRequests.Committed> {}
+
   /** Tells a participant the decision. The answer is its position, if it wrote. */
   public record Conclude(TransactionId transaction, boolean commit, long cutId)
       implements Request<ShardRequests.Position> {}

@@ -92,7 +92,6 @@ public final class Applier {
             commit.transaction().sequence(),
             position,
             commit.reply(),
-            commit.others(),
             index,
             commit.epochMillis()));
     if (!commit.others().isEmpty()) {
@@ -110,10 +109,7 @@ public final class Applier {
     state.prepared().remove(batch, id);
     if (conclude.commit() && role.database(prepared.database()) != null) {
       long position = write(batch, prepared.database(), prepared.changes(), conclude.epochMillis());
-      record(
-          batch,
-          id,
-          new Receipt(id.sequence(), position, null, List.of(), index, conclude.epochMillis()));
+      record(batch, id, new Receipt(id.sequence(), position, null, index, conclude.epochMillis()));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.shard.state;
 
-
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;

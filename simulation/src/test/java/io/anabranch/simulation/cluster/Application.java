@@ -110,13 +110,19 @@ final class Application {
             }));
   }
 
-  private void transfer(Connection connection) {
+  /** Two accounts or three, since commits on two shards and on more take different paths. */
+  private Map<Integer, Integer> amounts() {
+    int payees = world.chance(0.4) ? 2 : 1;
     int amount = 1 + world.random().nextInt(100);
-    int from = anyAccount();
-    int to = (from + 1 + world.random().nextInt(Ledger.ACCOUNTS - 1)) % Ledger.ACCOUNTS;
-    Transfer transfer =
-        ledger.begin(
-            connection.number, Ledger.PRODUCTION, new TreeMap<>(Map.of(from, -amount, to, amount)));
+    var amounts = new TreeMap<>(Map.of(anyAccount(), -amount * payees));
+    while (amounts.size() <= payees) {
+      amounts.putIfAbsent(anyAccount(), amount);
+    }
+    return amounts;
+  }
+
+  private void transfer(Connection connection) {
+    Transfer transfer = ledger.begin(connection.number, Ledger.PRODUCTION, amounts());
     transfer.outcome = Outcome.FAILED;
     try {
       connection.sql.run("BEGIN");
@@ -138,6 +144,9 @@ final class Application {
       throw e;
     }
     world.count(transfer.positions.size() > 1 ? "cross-shard commit" : "transaction");
+    if (transfer.positions.size() > 2) {
+      world.count("commit on three shards");
+    }
     if (world.chance(0.5)) {
       note(connection, Ledger.PRODUCTION);
     }

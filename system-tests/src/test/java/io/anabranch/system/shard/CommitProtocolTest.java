@@ -138,6 +138,26 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aShardThatIsGoneBeforeTheCommitLeavesNoRowLockedOnTheOther() {
+    // Consecutive transactions have different deciders.
+    List<Transaction> transactions = List.of(shards.session().begin(), shards.session().begin());
+    for (int i = 0; i < transactions.size(); i++) {
+      t.set(0, i + 1, "v", "0").count(transactions.get(i));
+      t.set(1, i + 1, "v", "0").count(transactions.get(i));
+    }
+    shards.replicas(1).forEach(shards::stop);
+
+    assertThat(
+            transactions.stream()
+                .map(transaction -> shards.spawn(() -> stateOf(transaction::commit)))
+                .toList())
+        .extracting(CompletableFuture::join)
+        .containsExactlyInAnyOrder(SqlState.SERIALIZATION_FAILURE, SqlState.CANNOT_CONNECT_NOW);
+    assertThat(t.lock(0, 1).rows(session)).containsExactly("1|10");
+    assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
+  }
+
+  @Test
   void aDeadlockAcrossShardsFailsExactlyOne() {
     Transaction first = shards.session().begin();
     Transaction second = shards.session().begin();
