@@ -7,6 +7,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
+import io.anabranch.store.build.Rehearsal;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
@@ -18,6 +19,7 @@ import io.anabranch.store.tree.Tree;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** The store on RocksDB: it wires the ledger, the builder and the sweeper together. */
 final class RocksStore implements Store, Ledger.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
+  private static final long BYTES_WORTH_REHEARSING = 32 << 20;
   private static final long LOG_BYTES_WORTH_FREEING = 64 << 20;
 
   private final Storage storage;
@@ -44,6 +47,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final AtomicBoolean flushing = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile long freedLogBytes;
+  private volatile @Nullable Rehearsal rehearsal;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
     Loop loop = new StoreLoop(shardLoop, rocks);
@@ -67,6 +71,23 @@ final class RocksStore implements Store, Ledger.Listener {
       ledger.retry(List.of());
       sweeper.request();
     });
+    Folders.delete(rehearsalFolder());
+    rehearseIfLarge();
+  }
+
+  private Path rehearsalFolder() {
+    return folder.resolve("rehearsal");
+  }
+
+  /** The first of a node's stores to become large has the builder rehearse. Blocks. */
+  private void rehearseIfLarge() {
+    rocks.ifOpen(() -> {
+      if (rocks.fileBytes() > BYTES_WORTH_REHEARSING && storage.claimRehearsal()) {
+        Rehearsal started = new Rehearsal(rehearsalFolder(), storage.tuning(), storage.workers());
+        rehearsal = started;
+        started.start();
+      }
+    });
   }
 
   private void requestSweep() {
@@ -84,6 +105,7 @@ final class RocksStore implements Store, Ledger.Listener {
           .chores()
           .submit(() -> {
             flush();
+            rehearseIfLarge();
             return true;
           })
           .whenComplete((_, failure) -> {
@@ -274,5 +296,6 @@ final class RocksStore implements Store, Ledger.Listener {
     rocks.close();
 
     storage.closed(this);
+    Optional.ofNullable(rehearsal).ifPresent(Rehearsal::close);
   }
 }

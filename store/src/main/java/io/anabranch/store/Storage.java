@@ -11,6 +11,7 @@ import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 
 /** What the stores of one node share: a memory budget, and the threads that build trees. */
@@ -28,6 +29,7 @@ public final class Storage implements AutoCloseable {
   private final Workers workers;
   private final long writeBufferBytes;
   private final Runnable stopThreads;
+  private final AtomicBoolean rehearsed = new AtomicBoolean();
   private final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
 
   private Storage(Tuning tuning, long writeBufferBytes, Workers workers, Runnable stopThreads) {
@@ -116,6 +118,11 @@ public final class Storage implements AutoCloseable {
    */
   long writeBufferShare() {
     return Math.min(MOST_BUFFERED_BYTES, writeBufferBytes / Math.max(1, stores.size()));
+  }
+
+  /** Returns true once, since compiled code serves the whole process. */
+  boolean claimRehearsal() {
+    return !rehearsed.getAndSet(true);
   }
 
   void closed(RocksStore store) {

@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 public final class Builder {
   private static final Logger LOG = LoggerFactory.getLogger(Builder.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
-  private static final int MARKS_PER_RANGE = 16;
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -89,12 +88,7 @@ public final class Builder {
   }
 
   private void start(Build build) {
-    Workshop workshop =
-        new Workshop(
-            folder.resolve(Long.toString(build.id())),
-            workers.sortBytes(),
-            workers.leastRangeBytes() / MARKS_PER_RANGE,
-            workers.freeBytes());
+    Workshop workshop = Workshop.of(folder.resolve(Long.toString(build.id())), workers);
     Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), build);
     jobs.put(build.id(), job);
     build.members().forEach(member -> outcomes.remove(member.id()));

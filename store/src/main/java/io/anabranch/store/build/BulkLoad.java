@@ -32,8 +32,8 @@ import java.util.Set;
  * own.
  */
 final class BulkLoad {
-  /** RocksDB stops all writes while it takes files in. */
-  private static final int FILES_PER_INGEST = 16;
+  /** RocksDB stops all writes while it opens new files, for about a millisecond each. */
+  private static final int FILES_PER_INGEST = 2;
 
   /** How the work is divided. It is recorded, so that a restart finds the same tasks. */
   record Plan(List<KeyRange> ranges, long rangeBytes) {}

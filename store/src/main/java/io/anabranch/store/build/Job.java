@@ -12,6 +12,7 @@ import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Spaces;
 import io.anabranch.store.tree.Tally;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -58,7 +59,7 @@ final class Job {
     this.crew = crew;
     this.start = start;
     scheduler = crew.workers().scheduler();
-    meter = new Meter(start.input().tally().count());
+    meter = new Meter(start.input().tally().count(), Metrics.globalRegistry);
   }
 
   Build build() {

@@ -2,18 +2,18 @@ package io.anabranch.store.build;
 
 import io.anabranch.store.BuildProgress;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** How far one build is. Any thread. */
 final class Meter {
-  private static final Counter ROWS = Metrics.counter("anabranch.store.build.rows");
-
+  private final Counter builtRows;
   private final long rowsTotal;
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
 
-  Meter(long rowsTotal) {
+  Meter(long rowsTotal, MeterRegistry metrics) {
+    builtRows = metrics.counter("anabranch.store.build.rows");
     this.rowsTotal = rowsTotal;
   }
 
@@ -50,7 +50,7 @@ final class Meter {
     private void reach(long totalRows, long totalBytes) {
       rows.addAndGet(totalRows - reportedRows);
       bytes.addAndGet(totalBytes - reportedBytes);
-      ROWS.increment((double) (totalRows - reportedRows));
+      builtRows.increment((double) (totalRows - reportedRows));
       reportedRows = totalRows;
       reportedBytes = totalBytes;
     }

@@ -70,7 +70,7 @@ final class Verifier {
                 requireEqual(
                     "the built " + space,
                     tally,
-                    read(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK))));
+                    tally(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK), crew.shift())));
         return true;
       }
     });
@@ -132,20 +132,21 @@ final class Verifier {
             "read." + number,
             Tally.class,
             () ->
-                read(
+                tally(
                     new MergeScan(
                         workshop.folder(),
                         moment.links(),
                         piece.space(),
                         piece.range(),
-                        moment.sequence())));
+                        moment.sequence()),
+                    crew.shift()));
     Failpoints.reach("build.piece-read");
     return tally;
   }
 
-  private Tally read(Scan scan) {
+  /** Adds up a scan, and closes it. */
+  static Tally tally(Scan scan, Shift shift) {
     Tally.Counter counter = new Tally.Counter();
-    Shift shift = crew.shift();
     try (scan) {
       while (scan.next()) {
         Span key = scan.key();

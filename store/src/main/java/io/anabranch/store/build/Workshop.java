@@ -22,6 +22,16 @@ record Workshop(Path folder, int sortBytes, long markBytes, ToLongFunction<Path>
 
   private static final int RESERVE_AT_MOST_ONE_IN = 20;
 
+  private static final int MARKS_PER_RANGE = 16;
+
+  static Workshop of(Path folder, Workers workers) {
+    return new Workshop(
+        folder,
+        workers.sortBytes(),
+        workers.leastRangeBytes() / MARKS_PER_RANGE,
+        workers.freeBytes());
+  }
+
   Path file(String name) {
     return folder.resolve(name);
   }

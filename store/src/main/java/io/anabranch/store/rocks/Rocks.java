@@ -212,6 +212,10 @@ public final class Rocks implements AutoCloseable {
     return List.copyOf(views);
   }
 
+  public long fileBytes() {
+    return call(db -> db.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+  }
+
   /** Estimates the bytes that a range takes, on disk and in write buffers. */
   public long size(Space space, KeyRange range) {
     return size(space.family(), space.lowerBound(range), space.upperBound(range));

@@ -19,7 +19,8 @@ public record Frozen(Space live, Space images, Tally tally) {
   private static final Bytes ABSENT = Bytes.wrap(new byte[] {0});
   private static final Bytes PRESENT = Bytes.wrap(new byte[] {1});
 
-  static Bytes image(@Nullable Bytes value) {
+  /** Returns what is stored of a key's earlier value, or of its absence. */
+  public static Bytes image(@Nullable Bytes value) {
     return value == null ? ABSENT : Keys.join(PRESENT, value);
   }
 

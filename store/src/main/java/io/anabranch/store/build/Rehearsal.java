@@ -1,0 +1,215 @@
+package io.anabranch.store.build;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
+import io.anabranch.base.Futures;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.TableFile;
+import io.anabranch.store.rocks.Tuning;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.rocks.Writes;
+import io.anabranch.store.sst.MergeScan;
+import io.anabranch.store.tree.Build;
+import io.anabranch.store.tree.Frozen;
+import io.anabranch.store.tree.Tally;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds a made-up table a few times, so that the JVM has compiled the builder before a merge needs
+ * it. Left to the merge, compiling takes two processors for its first seconds, in which writes wait
+ * and rows cost twice as much.
+ */
+public final class Rehearsal implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final int ROWS = 100_000;
+
+  /** The JVM drops a method from its compiler's queue unless that method keeps running. */
+  private static final int ROUNDS = 16;
+
+  private static final int ROWS_PER_GROUP = 300;
+  private static final int CHANGED_ONE_IN = 100;
+  private static final TreeId SOURCE = new TreeId(1);
+  private static final TreeId SHADOW = new TreeId(2);
+  private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.TEXT);
+  private static final Layout LAYOUT = layout(TYPES);
+  private static final Frozen INPUT = new Frozen(space(0), space(1), Tally.ZERO);
+
+  private final Rocks rocks;
+  private final Crew crew;
+  private final Workshop workshop;
+  private final RowCodec codec = new RowCodec(LAYOUT);
+  private final RandomGenerator random = new SplittableRandom(0);
+
+  private boolean closed;
+
+  /** Prepares a rehearsal in a folder, which closing deletes. Blocks. */
+  public Rehearsal(Path folder, Tuning tuning, Workers workers) {
+    rocks = new Rocks(folder.resolve("source"), tuning, Rocks.Use.COPY);
+    crew = new Crew(rocks, workers, new Pace(workers.scheduler()));
+    workshop = Workshop.of(folder, workers);
+  }
+
+  /** Runs in the background, and then closes. */
+  public void start() {
+    crew.workers()
+        .scheduler()
+        .spawn("rehearsal", this::run)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            LOG.info("The builder's rehearsal ended early: {}", Futures.cause(failure).toString());
+          }
+        });
+  }
+
+  boolean run() {
+    try {
+      List<TableFile> source = crew.workers().chore(this::writeSource);
+      for (int round = 0; round < ROUNDS; round++) {
+        KeyRange range = new KeyRange(group(round), group(ROWS / ROWS_PER_GROUP - round));
+        crew.run(() -> readBack(build(source, range), source, range));
+      }
+      return true;
+    } finally {
+      crew.workers().runChore(this::close);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      crew.cancel();
+      rocks.close();
+      Folders.delete(workshop.folder());
+    }
+  }
+
+  /**
+   * Leaves overlapping files, several versions, deletions and before-images, as a table in use has.
+   * The JVM compiles only the branches that it has seen, and starts again when it meets another.
+   */
+  private List<TableFile> writeSource() {
+    write(INPUT.live(), 1, row -> row);
+    rocks.families().flush();
+    for (int step = CHANGED_ONE_IN; step < CHANGED_ONE_IN + 2; step++) {
+      write(INPUT.live(), step, row -> row);
+      try (View _ = crew.view()) {
+        write(INPUT.live(), step, row -> random.nextBoolean() ? row : null);
+        rocks.families().flush();
+      }
+    }
+    write(INPUT.images(), CHANGED_ONE_IN, row -> Frozen.image(random.nextBoolean() ? row : null));
+    return rocks.link(Space.SHARED_FAMILY, _ -> true, workshop.folder(), "");
+  }
+
+  private void write(Space space, int step, Function<Bytes, @Nullable Bytes> stored) {
+    Writes writes = new Writes(rocks);
+    for (long number = 0; number < ROWS; number += step) {
+      String text = Long.toString(random.nextInt(20), 2).repeat(random.nextInt(1, 40));
+      Bytes row =
+          codec.encode(
+              List.of(
+                  number / ROWS_PER_GROUP, number, random.nextLong() >> random.nextInt(64), text));
+      writes.set(space, codec.key(row), stored.apply(row));
+      if (number % ROWS_PER_GROUP == 0) {
+        writes.commit();
+      }
+    }
+    writes.commit();
+  }
+
+  private Product build(List<TableFile> source, KeyRange range) {
+    Build build = change();
+    Meter meter = new Meter(ROWS, new SimpleMeterRegistry());
+    Scan live = new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
+    try (View view = crew.view();
+        Task task = new Task(workshop, "built", build.members().size(), crew.shift());
+        Scan scan = INPUT.over(live, view, range, SpaceScan.Order.BULK)) {
+      return task.run(
+          scan, meter.part().counting(new Pipeline(build, task).childrenOf(SOURCE, LAYOUT)));
+    }
+  }
+
+  private Tally readBack(Product product, List<TableFile> source, KeyRange range) {
+    for (SortedFile file : product.files()) {
+      read(List.of(file.table()), file.space(), range, MergeScan.LATEST);
+    }
+    return read(source, INPUT.live(), range, ROWS);
+  }
+
+  private Tally read(List<TableFile> files, Space space, KeyRange range, long sequence) {
+    return Verifier.tally(
+        new MergeScan(workshop.folder(), files, space, range, sequence), crew.shift());
+  }
+
+  private Bytes group(long number) {
+    return codec.keyCodec().encode(List.of(number));
+  }
+
+  /** Adds a computed column and an index. */
+  private static Build change() {
+    List<Expr> values =
+        Stream.concat(
+                IntStream.range(0, TYPES.size()).mapToObj(Rehearsal::column),
+                Stream.of(
+                    Typing.operator("/", List.of(column(2), Exprs.constant(Type.BIGINT, 3L)))))
+            .toList();
+    RowMapping mapping =
+        new RowMapping(LAYOUT, layout(values.stream().map(Expr::type).toList()), values);
+    List<Index.Part> parts =
+        Stream.of(0, 3, 2).map(number -> new Index.Part(column(number), false, false)).toList();
+    return new Build(
+        0,
+        SOURCE,
+        LAYOUT,
+        INPUT,
+        List.of(
+            new Build.Member(SHADOW, new TreeDef.Rows(SOURCE, null, mapping)),
+            new Build.Member(new TreeId(3), new TreeDef.Entries(SHADOW, null, parts, null, false))),
+        space(2),
+        Map.of(),
+        false);
+  }
+
+  private static Space space(int number) {
+    return new Space(Space.SHARED_FAMILY, Space.FIRST_FREE_SLOT + number);
+  }
+
+  private static Expr column(int number) {
+    return new Expr.ColumnRef(TYPES.get(number), new ColumnId(number));
+  }
+
+  private static Layout layout(List<Type> types) {
+    return new Layout(
+        IntStream.range(0, types.size())
+            .mapToObj(number -> new Layout.Field(new ColumnId(number), types.get(number)))
+            .toList(),
+        List.of(new ColumnId(0), new ColumnId(1)));
+  }
+}

@@ -1,0 +1,43 @@
+package io.anabranch.store.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.store.rocks.Tuning;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RehearsalTest {
+  @TempDir Path folder;
+
+  @Test
+  void itBuildsToTheEndUnseenAndLeavesNothing() {
+    Scheduler scheduler = new SystemScheduler();
+    List<String> points = Collections.synchronizedList(new ArrayList<>());
+    Failpoints.listen(points::add);
+    Workers workers =
+        new Workers(
+            scheduler,
+            scheduler::offload,
+            scheduler::offload,
+            2,
+            1 << 20,
+            0,
+            16 << 20,
+            Folders::freeBytes);
+    try (Tuning tuning = new Tuning(4 << 20, 16 << 20, false)) {
+      assertThat(new Rehearsal(folder.resolve("rehearsal"), tuning, workers).run()).isTrue();
+    } finally {
+      Failpoints.listen(null);
+    }
+    assertThat(points).isEmpty();
+    assertThat(folder).isEmptyDirectory();
+  }
+}
