@@ -32,7 +32,7 @@ public final class Raft<R> implements RaftGroup<R> {
   private final RaftConfig config;
   private final Scheduler scheduler;
   private final Loop machineLoop;
-  private final Loop timers;
+
   private final Strand strand;
   private final Applier<R> applier;
   private final Replica replica;
@@ -77,8 +77,7 @@ public final class Raft<R> implements RaftGroup<R> {
     this.scheduler = scheduler;
     machineLoop = loop;
     DurableFiles.delete(SnapshotLender.outgoing(config));
-    timers = scheduler.loop("raft-timers-" + config.group());
-    strand = new Strand(timers);
+    strand = new Strand(scheduler, loop);
     long applied = machine.appliedIndex();
     var log = new RaftLog(disk, config, scheduler, strand, applied);
     var files =
@@ -207,6 +206,5 @@ public final class Raft<R> implements RaftGroup<R> {
     registrations.forEach(Transport.Registration::close);
     scheduler.await(CompletableFuture.runAsync(strand::stop, strand));
     replica.log.close(scheduler);
-    timers.close();
   }
 }

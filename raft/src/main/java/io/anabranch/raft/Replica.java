@@ -310,7 +310,7 @@ final class Replica {
     if (withdrawn) {
       return;
     }
-    strand.schedule(Ticks.LENGTH, this::tick);
+    strand.schedule(Ticks.untilNext(config.self(), scheduler.nanos()), this::tick);
     if (following != null) {
       following.tick();
     }

@@ -2,6 +2,7 @@ package io.anabranch.raft;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -12,11 +13,13 @@ import java.util.concurrent.Executor;
  */
 final class Strand implements Executor {
   private final Executor sequence = MoreExecutors.newSequentialExecutor(Runnable::run);
-  private final Loop timers;
+  private final Scheduler scheduler;
+  private final Loop failures;
   private boolean stopped;
 
-  Strand(Loop timers) {
-    this.timers = timers;
+  Strand(Scheduler scheduler, Loop failures) {
+    this.scheduler = scheduler;
+    this.failures = failures;
   }
 
   @Override
@@ -32,7 +35,7 @@ final class Strand implements Executor {
       } catch (RuntimeException | Error broken) {
         stopped = true;
         // A loop stops the process when its task throws.
-        timers.execute(() -> {
+        failures.execute(() -> {
           throw broken;
         });
       }
@@ -40,7 +43,7 @@ final class Strand implements Executor {
   }
 
   void schedule(Duration delay, Runnable task) {
-    timers.schedule(delay, () -> execute(task));
+    scheduler.after(delay).thenRun(() -> execute(task));
   }
 
   /** For a task of this strand: drops the tasks after it. */

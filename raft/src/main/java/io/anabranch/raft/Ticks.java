@@ -1,5 +1,7 @@
 package io.anabranch.raft;
 
+import com.google.common.hash.Hashing;
+import io.anabranch.net.NodeId;
 import java.time.Duration;
 
 /**
@@ -32,4 +34,14 @@ final class Ticks {
   static final int SNAPSHOT_LEASE = 30 * SECOND;
 
   private Ticks() {}
+
+  /**
+   * Returns the time to a node's next tick. All its groups tick together, so that they share one
+   * wake-up, and their heartbeats one packet. Nodes that share a clock do not, or their elections
+   * would tie.
+   */
+  static Duration untilNext(NodeId node, long nowNanos) {
+    long phase = Hashing.farmHashFingerprint64().hashUnencodedChars(node.name()).asInt();
+    return LENGTH.minusNanos(Math.floorMod(nowNanos + phase, LENGTH.toNanos()));
+  }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   static final int RECORD_HEADER_BYTES = 22;
+  private static final int PAGE_BYTES = 4096;
   private static final int HEADER_BYTES = 64;
   private static final int CHECKSUM_AT = 4;
   private static final int LENGTH_AT = 8;
@@ -108,7 +109,11 @@ final class Segment {
 
   /** Writes and syncs. After a failure the same entries may be appended again. */
   void append(List<Entry> entries) throws IOException {
-    var buffer = ByteBuffer.allocate(entries.stream().mapToInt(Entry::bytes).sum());
+    int bytes = 0;
+    for (Entry entry : entries) {
+      bytes += entry.bytes();
+    }
+    var buffer = ByteBuffer.allocate(bytes + padding(usedBytes(), usedBytes() + bytes));
     for (Entry entry : entries) {
       int at = buffer.position();
       buffer
@@ -121,9 +126,18 @@ final class Segment {
           .put(entry.data().array());
       buffer.putInt(at + CHECKSUM_AT, Frames.checksum(buffer, at + LENGTH_AT, buffer.position()));
     }
-    file.write(usedBytes(), buffer.flip());
+    file.write(usedBytes(), buffer.rewind());
     file.sync();
     entries.forEach(this::track);
+  }
+
+  /**
+   * Returns the zeros that fill a page which this write is the first to touch. Given part of a page
+   * that has left its cache, the kernel would read the rest from the disk while the commit waits.
+   */
+  private int padding(int from, int to) {
+    long pageEnd = Math.ceilDiv(to, PAGE_BYTES) * (long) PAGE_BYTES;
+    return pageEnd - PAGE_BYTES >= from && pageEnd <= fileBytes ? (int) (pageEnd - to) : 0;
   }
 
   /** Overwrites the records that follow an index, and syncs. */
