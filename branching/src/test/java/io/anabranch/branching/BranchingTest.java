@@ -222,6 +222,23 @@ final class BranchingTest {
   }
 
   @Test
+  void replacedRowsStayHiddenThroughARebaseOverRewrittenValuesAndANewKey() {
+    pair.put(branch, "2,20,own");
+    pair.delete(branch, "3,10,c");
+    mergeOther(
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, n), ALTER v TYPE text USING v || '1'");
+    pair.rebase(branch);
+    pair.put(PRODUCTION, "2,20,x", "3,10,x");
+    assertHolds(branch, "1,30,a1", "2,20,own1");
+
+    mergeOther(
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k), ALTER v TYPE text USING v || '2'");
+    pair.rebase(branch);
+    pair.put(PRODUCTION, "2,21,y", "3,11,y");
+    assertHolds(branch, "1,30,a12", "2,20,own12");
+  }
+
+  @Test
   void aPausedBranchOutlivesAMergeAndCanRebase() {
     pair.pause(branch);
     mergeOther("ALTER TABLE t ALTER n TYPE bigint USING n + 1");

@@ -3,10 +3,12 @@ package io.anabranch.branching.branch;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
@@ -14,6 +16,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +43,16 @@ public record Branch(
    *
    * @param base null until the mirror has reached the anchor's version
    * @param live whether the base follows the mirror, and so ends the hold
+   * @param newKeys for the tables that have another production key in this base than in the present
+   *     one, how production changed their rows
    */
   public record Pending(
       SchemaChange change,
       SwitchPlan.Anchor anchor,
       Overlay overlay,
       @Nullable Base base,
-      boolean live) {}
+      boolean live,
+      Map<TableId, RowMapping> newKeys) {}
 
   public Schema schema() {
     return overlay.rows().schema();

@@ -92,7 +92,9 @@ public final class BranchDraft {
   }
 
   public void beginSwitch(SchemaChange change, SwitchPlan.Anchor next) {
-    pending = new Branch.Pending(change, next, overlay.shadow(bench.draft(), change), null, false);
+    pending =
+        new Branch.Pending(
+            change, next, overlay.shadow(bench.draft(), change), null, false, Map.of());
   }
 
   public void cancelSwitch() {
@@ -217,12 +219,15 @@ public final class BranchDraft {
                 keptBy(change, hold.base()));
       }
     }
+    Base next = live.orElse(held.orElse(null));
+    Base present = hold != null ? hold.base() : Objects.requireNonNull(fed);
     return new Branch.Pending(
         change.change(),
         change.anchor(),
         change.overlay(),
-        live.orElse(held.orElse(null)),
-        live.isPresent());
+        next,
+        live.isPresent(),
+        next == null ? Map.of() : HiddenKeys.newKeys(bench.history(), present, next));
   }
 
   private Map<TableId, BaseTable> keptBy(Branch.Pending change, @Nullable Base base) {

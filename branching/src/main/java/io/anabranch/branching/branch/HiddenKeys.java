@@ -2,55 +2,74 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** Keeps a branch's replaced and deleted rows hidden when production's key for them changes. */
 final class HiddenKeys {
   private HiddenKeys() {}
 
-  static void carryOver(Workbench bench, Branch before, Branch after) {
-    long from = before.base().productionVersion();
-    long to = after.base().productionVersion();
-    if (from >= to) {
-      return;
-    }
-    for (TableChange change : bench.history().between(from, to).tables()) {
-      BaseTable base = before.base().tables().get(change.id());
-      TreeId hidden = after.overlay().hidden().get(change.id());
-      if (base != null
-          && hidden != null
-          && change instanceof TableChange.Altered altered
-          && !altered.rows().keepsKey()) {
-        rekey(
-            bench,
-            hidden,
-            before.baseTrees(bench.store()).open(base.sourceRows()),
-            new Translator(altered.rows()));
+  /** Returns the mappings of the tables whose keys production changed between two bases. */
+  static Map<TableId, RowMapping> newKeys(History history, Base before, Base after) {
+    Map<TableId, RowMapping> mappings = new HashMap<>();
+    if (before.productionVersion() < after.productionVersion()) {
+      for (TableChange change :
+          history.between(before.productionVersion(), after.productionVersion()).tables()) {
+        if (before.tables().containsKey(change.id())
+            && change instanceof TableChange.Altered altered
+            && !altered.rows().keepsKey()) {
+          mappings.put(change.id(), altered.rows());
+        }
       }
     }
+    return mappings;
   }
 
-  private static void rekey(
-      Workbench bench, TreeId hidden, TreeReader oldRows, Translator translator) {
-    List<Bytes> newKeys = new ArrayList<>();
-    try (RowCursor keys = bench.store().tree(hidden, null).scan(KeyRange.ALL, false)) {
+  static void carryOver(Workbench bench, Branch before, Branch after) {
+    newKeys(bench.history(), before.base(), after.base())
+        .forEach((table, mapping) -> {
+          TreeId hidden = after.overlay().hidden().get(table);
+          if (hidden != null) {
+            Set<Bytes> newKeys = translate(before, table, mapping, bench.store());
+            try (RowCursor keys = bench.store().tree(hidden, null).scan(KeyRange.ALL, false)) {
+              while (keys.next()) {
+                bench.batch().write(hidden, keys.key(), keys.value(), null);
+              }
+            }
+            newKeys.forEach(key -> Branch.hide(bench.batch(), hidden, key));
+          }
+        });
+  }
+
+  /** Returns the keys that a table's hidden rows have after a change in production. */
+  static Set<Bytes> translate(Branch branch, TableId table, RowMapping mapping, StoreReader store) {
+    BaseTable base = Objects.requireNonNull(branch.base().tables().get(table));
+    TreeReader oldRows = branch.baseTrees(store).open(base.sourceRows());
+    Translator translator = new Translator(mapping);
+    Set<Bytes> newKeys = new HashSet<>();
+    try (RowCursor keys =
+        store.tree(branch.overlay().hidden(table), null).scan(KeyRange.ALL, false)) {
       while (keys.next()) {
-        bench.batch().write(hidden, keys.key(), keys.value(), null);
         Bytes row = oldRows.get(keys.key());
         if (row != null) {
           newKey(translator, row).ifPresent(newKeys::add);
         }
       }
     }
-    newKeys.forEach(key -> Branch.hide(bench.batch(), hidden, key));
+    return newKeys;
   }
 
   /**

@@ -13,6 +13,7 @@ import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a branch's table: its own rows over production's. */
@@ -20,12 +21,25 @@ final class OverlaidReader implements TableReader {
   private final PlacedReader own;
   private final TreeReader ownRows;
   private final TreeReader hidden;
+  private final @Nullable Set<Bytes> rekeyed;
   private final BaseTable base;
   private final PlacedReader baseRows;
   private final Trees trees;
   private final boolean keepsKey;
 
-  OverlaidReader(TableId table, Overlay overlay, BaseTable base, Trees trees, StoreReader store) {
+  /**
+   * Opens a table.
+   *
+   * @param rekeyed the hidden keys, if the overlay still holds them under an earlier production key
+   */
+  OverlaidReader(
+      TableId table,
+      Overlay overlay,
+      BaseTable base,
+      Trees trees,
+      StoreReader store,
+      @Nullable Set<Bytes> rekeyed) {
+    this.rekeyed = rekeyed;
     own = PlacedReader.of(overlay.rows(), table, store);
     ownRows = store.tree(overlay.rows().placement(table).rows(), null);
     hidden = store.tree(overlay.hidden(table), null);
@@ -40,7 +54,7 @@ final class OverlaidReader implements TableReader {
     BaseTable baseTable = base.tables().get(table);
     return baseTable == null
         ? PlacedReader.of(overlay.rows(), table, store)
-        : new OverlaidReader(table, overlay, baseTable, trees, store);
+        : new OverlaidReader(table, overlay, baseTable, trees, store, null);
   }
 
   @Override
@@ -57,7 +71,7 @@ final class OverlaidReader implements TableReader {
   @Override
   public RowCursor scan(KeyRange range, boolean reverse) {
     RowCursor rows = baseRows.scan(range, reverse);
-    if (hidden.count() > 0 && keepsKey) {
+    if (hidden.count() > 0 && keepsKey && rekeyed == null) {
       JoinedCursor joined = new JoinedCursor(hidden.scan(range, reverse), rows, reverse);
       rows = new MappedCursor(joined, _ -> joined.left() == null ? joined.right() : null);
     } else if (hidden.count() > 0) {
@@ -78,7 +92,9 @@ final class OverlaidReader implements TableReader {
   }
 
   boolean hidesSource(Bytes sourceKey) {
-    return hidden.count() > 0 && hidden.get(sourceKey) != null;
+    return rekeyed != null
+        ? rekeyed.contains(sourceKey)
+        : hidden.count() > 0 && hidden.get(sourceKey) != null;
   }
 
   private boolean isHidden(Bytes key) {

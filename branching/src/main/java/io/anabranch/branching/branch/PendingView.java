@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.EntryEncoder;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -48,7 +50,17 @@ final class PendingView {
   }
 
   TableReader table(TableId table) {
-    return OverlaidReader.open(table, pending.overlay(), base, trees, store);
+    BaseTable after = base.tables().get(table);
+    return after == null
+        ? PlacedReader.of(pending.overlay().rows(), table, store)
+        : overlaid(table, after);
+  }
+
+  /** The swap translates the hidden keys to a new production key; until then it is done here. */
+  private OverlaidReader overlaid(TableId table, BaseTable after) {
+    RowMapping newKey = pending.newKeys().get(table);
+    Set<Bytes> rekeyed = newKey == null ? null : HiddenKeys.translate(branch, table, newKey, store);
+    return new OverlaidReader(table, pending.overlay(), after, trees, store, rekeyed);
   }
 
   /** Lists the first misfits. The count stops at the limit too. */
@@ -77,7 +89,7 @@ final class PendingView {
       own.visit(misfit -> report.test(own.describe(misfit)));
       return;
     }
-    OverlaidReader reader = new OverlaidReader(table.id(), pending.overlay(), after, trees, store);
+    OverlaidReader reader = overlaid(table.id(), after);
     TableMisfits production = after.misfits(table, trees);
     if (production.any()) {
       Predicate<Bytes> known = knownMisfits(change.before());

@@ -1,8 +1,9 @@
 package io.anabranch.branching.feed;
 
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
 import io.anabranch.branching.mirror.MirrorState;
-import io.anabranch.branching.support.Folders;
+import io.anabranch.branching.support.Checkpoints;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -112,7 +113,9 @@ public final class SeedCopier implements AutoCloseable {
             () -> {
               if (copy == null || !copy.id().equals(old.id())) {
                 folders.remove(old.id());
-                host.scheduler().offload(() -> delete(old.id()));
+                Checkpoints.retire(root.resolve(old.id()), host.scheduler());
+                host.scheduler()
+                    .offload(() -> delete(FileTransfer.partial(root.resolve(old.id()))));
               }
             });
   }
@@ -147,9 +150,9 @@ public final class SeedCopier implements AutoCloseable {
         host.loop());
   }
 
-  private Done delete(String id) {
-    Folders.delete(FileTransfer.partial(root.resolve(id)));
-    return Folders.delete(root.resolve(id));
+  private static Done delete(Path folder) {
+    Folders.delete(folder);
+    return Done.DONE;
   }
 
   @Override
@@ -184,6 +187,7 @@ public final class SeedCopier implements AutoCloseable {
     Done run() {
       while (!stopped && !staged) {
         try {
+          host.scheduler().await(host.scheduler().offload(this::flush));
           copyFromNeighbour();
           List<NodeId> sources = new ArrayList<>(peers);
           sources.addFirst(seed.checkpoint().holder());
@@ -234,16 +238,20 @@ public final class SeedCopier implements AutoCloseable {
     }
 
     /**
-     * The flush keeps the seed in the state that a crash returns to, so that its trees are not
-     * swept.
+     * Keeps the seed in the state that a crash returns to, so that neither its files nor its trees
+     * are swept.
      */
+    private Done flush() {
+      store.flush();
+      return Done.DONE;
+    }
+
     private Done stage() {
       Failpoints.reach("seed.copied");
-      store.flush();
       try {
-        Folders.stage(store, root.resolve(id()), seed.trees());
+        Checkpoints.stage(store, root.resolve(id()), seed.trees());
       } catch (StoreException e) {
-        delete(id());
+        Folders.delete(root.resolve(id()));
         throw e;
       }
       Failpoints.reach("seed.staged");

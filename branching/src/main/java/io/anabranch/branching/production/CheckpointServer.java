@@ -2,9 +2,10 @@ package io.anabranch.branching.production;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogTail;
-import io.anabranch.branching.support.Folders;
+import io.anabranch.branching.support.Checkpoints;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Leases;
 import io.anabranch.branching.support.MetaKey;
@@ -46,10 +47,7 @@ final class CheckpointServer implements AutoCloseable {
     root = host.folder().resolve("lent");
     Folders.delete(root);
     leases =
-        new Leases<>(
-            host,
-            MAX_CHECKPOINTS,
-            folder -> host.scheduler().offload(() -> Folders.delete(folder)));
+        new Leases<>(host, MAX_CHECKPOINTS, folder -> Checkpoints.retire(folder, host.scheduler()));
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
             .serve(LogServer.READERS, leases::use);

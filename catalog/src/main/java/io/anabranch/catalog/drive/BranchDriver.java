@@ -23,6 +23,9 @@ import java.util.OptionalLong;
  * the shards ignore whatever an earlier run or leader still has in flight.
  */
 final class BranchDriver {
+  private static final int QUIET_TRIES = 3;
+  private static final int MAX_DOUBLINGS = 6;
+
   private final Leader leader;
   private final Term term;
   private final Shards shards;
@@ -40,10 +43,11 @@ final class BranchDriver {
   }
 
   void create(boolean paused) {
+    var keep = new BranchRequests.KeepMirror(nextStep(), Shards.POLL_MILLIS);
     for (int tries = 1; ; tries++) {
-      seedMirror();
+      seedMirror(keep);
       Failpoints.reach("catalog.branch.seeded");
-      leader.board().show(task, new ProgressBoard.Activity("starting at a cut"));
+      showCut("starting", tries);
       OptionalLong cut =
           cuts.tryCut(
               cutId -> new BranchRequests.CreateAt(id, cutId, task.databaseName(), cutId, paused),
@@ -53,12 +57,24 @@ final class BranchDriver {
         finish(paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE);
         return;
       }
-      leader.backOff(task, tries);
+      backOff(tries);
     }
   }
 
-  private void seedMirror() {
-    var keep = new BranchRequests.KeepMirror(nextStep(), Shards.POLL_MILLIS);
+  private void showCut(String verb, int tries) {
+    String text = verb + " at a cut";
+    if (tries > QUIET_TRIES) {
+      text += "; earlier tries failed, as they do while a production shard is down or overloaded";
+    }
+    leader.board().show(task, new ProgressBoard.Activity(text));
+  }
+
+  /** A cut needs only a calm tenth of a second, so it is tried more often than a swap. */
+  private void backOff(int tries) {
+    leader.backOff(task, Math.min(tries, MAX_DOUBLINGS));
+  }
+
+  private void seedMirror(BranchRequests.KeepMirror keep) {
     List<MirrorReport> mirrors;
     do {
       leader.checkCancelled(task);
@@ -96,7 +112,7 @@ final class BranchDriver {
   void pause() {
     for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
       leader.checkCancelled(task);
-      leader.board().show(task, new ProgressBoard.Activity("pausing at a cut"));
+      showCut("pausing", tries);
       if (needsRebase(shards.askAll(new BranchRequests.Await(id, 0, 0)))) {
         // An earlier try may have paused some shards.
         shards.askAll(new BranchRequests.Resume(id, nextStep()));
@@ -111,7 +127,7 @@ final class BranchDriver {
       if (cut.isPresent() && actedOn(cut.getAsLong())) {
         break;
       }
-      leader.backOff(task, tries);
+      backOff(tries);
     }
     finish(Branch.Phase.PAUSED);
   }

@@ -7,7 +7,10 @@ import io.anabranch.store.LogExtent;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,17 +81,22 @@ public record ChangeLog(
   public List<Bytes> read(Rocks rocks, long from, int maxBytes) {
     List<Bytes> entries = new ArrayList<>();
     long bytes = 0;
-    for (long position = from; position >= first && position <= last; position++) {
-      Bytes stored = rocks.get(Space.LOG, key(position));
-      if (stored == null) {
-        break;
+    if (from < first || from > last) {
+      return entries;
+    }
+    try (View view = rocks.view();
+        Scan scan =
+            view.scan(Space.LOG, new KeyRange(key(from), key(last + 1)), SpaceScan.Order.FORWARD)) {
+      for (long position = from;
+          scan.next() && scan.key().copy().equals(key(position));
+          position++) {
+        Bytes entry = decode(scan.value().copy(), position).entry();
+        bytes += entry.length();
+        if (bytes > maxBytes && !entries.isEmpty()) {
+          break;
+        }
+        entries.add(entry);
       }
-      Bytes entry = decode(stored, position).entry();
-      bytes += entry.length();
-      if (bytes > maxBytes && !entries.isEmpty()) {
-        break;
-      }
-      entries.add(entry);
     }
     return entries;
   }

@@ -70,6 +70,9 @@ public final class Rocks implements AutoCloseable {
       Collections.addAll(owned, trash.manager(), throttle.limiter());
       if (use == Use.SERVE) {
         options.setSstFileManager(trash.manager()).setRateLimiter(throttle.limiter());
+      } else {
+        // Otherwise closing waits for its deletions, which queue behind every store's flushes.
+        options.setAvoidUnnecessaryBlockingIO(false);
       }
       List<Long> numbers = familiesIn(folder);
       List<ColumnFamilyHandle> handles = new ArrayList<>();
