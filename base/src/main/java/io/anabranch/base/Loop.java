@@ -1,5 +1,6 @@
 package io.anabranch.base;
 
+
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -19,7 +20,12 @@ public interface Loop extends Executor, AutoCloseable {
     execute(task);
   }
 
-  Timer schedule(Duration delay, Runnable task);
+  /** Returns whether one task has run ever since the last call, and has hardly used the processor: it waits for a disk or a lock. One caller may ask, from any thread. */
+default boolean blocked() {
+return false;
+}
+
+Timer schedule(Duration delay, Runnable task);
 
   @Override
   void close();

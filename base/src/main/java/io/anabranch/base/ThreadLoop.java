@@ -1,6 +1,10 @@
 package io.anabranch.base;
 
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +23,13 @@ final class ThreadLoop implements Loop {
   private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
   private static final Duration CLOSING_TIME = Duration.ofSeconds(10);
 
-  private final String name;
+  /** A starved thread still gets more of the processor than one part in so many. */
+private static final int BLOCKED_PARTS = 20;
+
+/** A look at the running task, with its thread's processor time unless it was the first look. */
+private record Look(long task, long nanos, long processorNanos) {}
+
+private final String name;
   private final ScheduledThreadPoolExecutor executor;
   private final BorrowedTime borrowed;
 
@@ -27,6 +37,9 @@ final class ThreadLoop implements Loop {
   private final ReentrantLock turn = new ReentrantLock();
 
   private final AtomicInteger queued = new AtomicInteger();
+private final AtomicLong tasksStarted = new AtomicLong();
+private volatile @Nullable Thread runner;
+private volatile Look lastLook = new Look(0, 0, 0);
 
   ThreadLoop(String name, ScheduledThreadPoolExecutor executor, BorrowedTime borrowed) {
     this.name = name;
@@ -61,7 +74,20 @@ final class ThreadLoop implements Loop {
   }
 
   @Override
-  public Timer schedule(Duration delay, Runnable task) {
+public boolean blocked() {
+Thread thread = runner;
+Look before = lastLook;
+long task = tasksStarted.get();
+if (thread == null || task != before.task()) {
+lastLook = new Look(task, System.nanoTime(), 0);
+return false;
+}
+var now = new Look(task, System.nanoTime(), ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+lastLook = now;
+return (now.processorNanos() - before.processorNanos()) * BLOCKED_PARTS < now.nanos() - before.nanos();
+}
+
+@Override public Timer schedule(Duration delay, Runnable task) {
     var cancelled = new AtomicBoolean();
     // A brief task may cancel a timer that is already due, and is waiting for its turn.
     Runnable unlessCancelled =
@@ -105,14 +131,15 @@ final class ThreadLoop implements Loop {
   }
 
   private void runOrHalt(Runnable task) {
-    try {
+tasksStarted.incrementAndGet();
+runner = Thread.currentThread();
+try {
       task.run();
     } catch (Throwable failure) {
       try {
         LOG.error("Stopping: a task of {} failed", name, failure);
       } finally {
-        Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
-      }
-    }
+        Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE); } }
+runner = null;
   }
 }

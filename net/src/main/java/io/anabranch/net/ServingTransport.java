@@ -1,5 +1,6 @@
 package io.anabranch.net;
 
+
 import java.util.Set;
 import java.util.function.BiConsumer;
 
@@ -14,7 +15,11 @@ public abstract class ServingTransport implements Transport {
   }
 
   @Override
-  public final <M extends Message> Registration receive(
+public final Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers) {
+return Relay.serve(this, services, group, members, callers);
+}
+
+@Override public final <M extends Message> Registration receive(
       int group, Class<M> type, Set<NodeKind> senders, BiConsumer<Peer, M> receiver) {
     return services.receive(group, type, senders, receiver);
   }

@@ -1,54 +1,55 @@
 package io.anabranch.protocol;
 
-import io.anabranch.base.Futures;
-import io.anabranch.base.Scheduler;
-import io.anabranch.net.CallException;
-import io.anabranch.net.NodeId;
-import io.anabranch.net.Request;
-import io.anabranch.net.Transport;
-import io.anabranch.protocol.ShardRequests.Locate;
-import io.anabranch.protocol.ShardRequests.Standing;
-import java.time.Duration;
+
 import java.util.ArrayList;
+import io.anabranch.net.CallException;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.anabranch.base.Futures;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import io.anabranch.net.NodeId;
 import org.jspecify.annotations.Nullable;
-
+import io.anabranch.net.Request;
+import io.anabranch.base.Scheduler;
+import java.util.Set;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.Scout.Way;
+import java.util.function.Function;
 /**
  * The way to one shard's leader. One timer watches all the calls in flight, and only while there
  * are any, so that a call costs no timer of its own and an idle route costs nothing.
  */
-final class Route {
+final class Route implements Scout.Listener {
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
-  private static final Duration LOCATE_TIMEOUT = Duration.ofMillis(500);
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long SHORTEST_TRY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int REDIRECTS_WITHOUT_PAUSE = 2;
 
-  private final Transport transport;
   private final Scheduler scheduler;
   private final int shard;
   private final List<NodeId> replicas;
+  private final Scout scout;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
-  private NodeId leader;
+  private Way way;
   private long leaderTerm;
   private long nextSurveyNanos;
+private long nextCheckNanos;
   private boolean watching;
 
   Route(Transport transport, Scheduler scheduler, int shard, List<NodeId> replicas) {
-    this.transport = transport;
     this.scheduler = scheduler;
     this.shard = shard;
     this.replicas = List.copyOf(replicas);
-    this.leader = replicas.getFirst();
+    this.scout = new Scout(transport, shard, this.replicas, this);
+    this.way = new Way(replicas.getFirst(), null);
     this.nextSurveyNanos = scheduler.nanos();
+this.nextCheckNanos = nextSurveyNanos;
   }
 
   synchronized NodeId leader() {
-    return leader;
+    return way.leader();
   }
 
   <R> CompletableFuture<R> call(
@@ -67,6 +68,36 @@ final class Route {
     return call.result;
   }
 
+  @Override
+  public void leads(NodeId replica, long term) {
+    List<Runnable> sends;
+    synchronized (this) {
+      if (term < leaderTerm) {
+        return;
+      }
+      leaderTerm = term;
+      sends = take(new Way(replica, null));
+    }
+    sends.forEach(Runnable::run);
+  }
+
+  @Override
+  public void detour(Way silent, Way open) {
+    List<Runnable> sends;
+    synchronized (this) {
+      sends = way.equals(silent) ? take(open) : List.of();
+    }
+    sends.forEach(Runnable::run);
+  }
+
+  private List<Runnable> take(Way newWay) {
+    way = newWay;
+    return calls.stream()
+        .filter(call -> !newWay.equals(call.target) && !call.result.isDone())
+        .map(Call::nextTry)
+        .toList();
+  }
+
   private void watch() {
     var actions = new ArrayList<Runnable>();
     synchronized (this) {
@@ -75,16 +106,21 @@ final class Route {
       boolean refused = false;
       boolean slow = false;
       for (Call<?> call : calls) {
+        slow |= now - call.firstSentNanos > SLOW_NANOS;
         if (call.target == null) {
           refused = true;
           actions.add(now - call.deadlineNanos >= 0 ? call.giveUp() : call.nextTry());
-        } else {
-          slow |= now - call.sentNanos > SLOW_NANOS;
         }
       }
+      Way present = way;
       if (refused || (slow && now - nextSurveyNanos >= 0)) {
-        nextSurveyNanos = now + SLOW_NANOS / 2;
-        actions.add(this::survey);
+nextSurveyNanos = now + SLOW_NANOS / 2;
+        NodeId except = refused ? null : present.leader();
+        actions.add(() -> scout.survey(except));
+      }
+      if ((slow || present.via() != null) && now - nextCheckNanos >= 0) {
+        nextCheckNanos = now + CHECK_INTERVAL_NANOS;
+        actions.add(() -> check(present));
       }
       watching = !calls.isEmpty();
       if (watching) {
@@ -94,42 +130,22 @@ final class Route {
     actions.forEach(Runnable::run);
   }
 
-  private void survey() {
-    NodeId known = leader();
-    for (NodeId replica : replicas) {
-      if (!replica.equals(known)) {
-        transport
-            .call(replica, shard, new Locate(), LOCATE_TIMEOUT)
-            .thenAccept(standing -> learn(replica, standing));
-      }
+  private void check(Way present) {
+    scout.check(present);
+    if (present.via() != null) {
+      scout.checkLink(present);
     }
-  }
-
-  private void learn(NodeId replica, Standing standing) {
-    var sends = new ArrayList<Runnable>();
-    synchronized (this) {
-      if (!standing.leading() || standing.term() < leaderTerm) {
-        return;
-      }
-      leader = replica;
-      leaderTerm = standing.term();
-      for (Call<?> call : calls) {
-        if (!replica.equals(call.target) && !call.result.isDone()) {
-          sends.add(call.nextTry());
-        }
-      }
-    }
-    sends.forEach(Runnable::run);
   }
 
   /** One request and its tries. The route's lock guards it, and is never held while sending. */
   private final class Call<R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     final Function<Boolean, ? extends Request<R>> request;
+    final long firstSentNanos;
     final long deadlineNanos;
 
     /** Where the present try went, or null between tries. */
-    @Nullable NodeId target;
+    @Nullable Way target;
 
     long sentNanos;
 
@@ -145,13 +161,14 @@ final class Route {
     Call(Function<Boolean, ? extends Request<R>> request, Duration patience) {
       this.request = request;
       this.tryNanos = Math.max(SHORTEST_TRY_NANOS, patience.toNanos() / 10);
-      this.deadlineNanos = scheduler.nanos() + patience.toNanos();
+      this.firstSentNanos = scheduler.nanos();
+      this.deadlineNanos = firstSentNanos + patience.toNanos();
     }
 
     Runnable nextTry() {
       mayHaveArrived |= target != null;
       boolean repeated = mayHaveArrived;
-      NodeId to = leader;
+      Way to = way;
       int number = ++tries;
       target = to;
       sentNanos = scheduler.nanos();
@@ -159,8 +176,8 @@ final class Route {
           Duration.ofNanos(
               Math.clamp(deadlineNanos - sentNanos, WATCH_INTERVAL.toNanos(), tryNanos));
       return () ->
-          transport
-              .call(to, shard, request.apply(repeated), timeout)
+          scout
+              .send(to, request.apply(repeated), timeout)
               .whenComplete((answer, failure) -> ended(number, answer, failure).run());
     }
 
@@ -183,31 +200,21 @@ final class Route {
     }
 
     private Runnable retry(CallException refusal) {
-      NodeId tried = target;
+      Way tried = target;
       if (scheduler.nanos() - sentNanos > tryNanos / 2) {
         tryNanos *= 2;
       }
       target = null;
       problem = refusal.getMessage();
       mayHaveArrived |= refusal instanceof CallException.OutcomeUnknown;
-      if (leader.equals(tried) && refusal instanceof CallException.NotLeader notLeader) {
+      if (way.equals(tried) && refusal instanceof CallException.NotLeader notLeader) {
         NodeId hint = notLeader.hint();
-        leader = hint != null && replicas.contains(hint) ? hint : leader;
+        way = hint != null && replicas.contains(hint) ? new Way(hint, null) : way;
       }
       if (tries > REDIRECTS_WITHOUT_PAUSE) {
         return () -> {};
       }
-      return leader.equals(tried) ? surveyOnce() : nextTry();
-    }
-
-    /** Many calls fail together when a leader goes, and one survey serves them all. */
-    private Runnable surveyOnce() {
-      long now = scheduler.nanos();
-      if (now - nextSurveyNanos < 0) {
-        return () -> {};
-      }
-      nextSurveyNanos = now + WATCH_INTERVAL.toNanos();
-      return Route.this::survey;
+      return way.equals(tried) ? () -> scout.survey(null) : nextTry();
     }
 
     Runnable giveUp() {

@@ -1,5 +1,6 @@
 package io.anabranch.protocol;
 
+
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
  * Sends requests to the leaders of one cluster's shards. Any thread may use it.
  *
  * <p>A frozen or cut-off leader refuses nothing, so while a request is slow the router keeps asking
- * the other replicas whether one of them leads, and sends the request again as soon as one does.
+ * the other replicas whether one of them leads, and sends the request again as soon as one does. If only the link to the leader is cut, requests go by way of another replica.
  *
  * <p>A call fails with the handler's {@link SqlException}, with {@link CallException.Refused}, or,
  * once its patience has run out, with {@link CallException.NotDelivered} if no copy of the request

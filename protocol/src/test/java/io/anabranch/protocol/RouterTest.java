@@ -1,5 +1,8 @@
 package io.anabranch.protocol;
 
+import io.anabranch.net.Relay;
+import java.util.Set;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,13 +34,14 @@ class RouterTest {
 
   private static final List<NodeId> REPLICAS =
       List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
-  private static final Duration SHORT = Duration.ofMillis(200);
+  private static final NodeId CLIENT = new NodeId("client");
+private static final Duration SHORT = Duration.ofMillis(200);
 
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final Router router =
       new Router(
-          network.join(new NodeId("client"), NodeKind.CATALOG), scheduler, List.of(REPLICAS));
+          network.join(CLIENT, NodeKind.CATALOG), scheduler, List.of(REPLICAS));
   private final AtomicInteger served = new AtomicInteger();
   private volatile NodeId leader = REPLICAS.getFirst();
   private volatile RuntimeException failure;
@@ -46,15 +50,13 @@ class RouterTest {
   void startReplicas() {
     for (NodeId replica : REPLICAS) {
       Transport transport = network.join(replica, NodeKind.PRODUCTION_SHARD);
-      transport.serve(
-          0,
-          Locate.class,
+      transport.relay(0, Set.copyOf(REPLICAS), NodeKind.ANY);
+transport.serve( 0, Locate.class,
           NodeKind.ANY,
           (_, _) -> CompletableFuture.completedFuture(new Standing(replica.equals(leader), 1)));
       transport.serve(
           0,
-          Ping.class,
-          NodeKind.ANY,
+          Ping.class, Set.of(NodeKind.CATALOG),
           (_, ping) -> {
             if (!replica.equals(leader)) {
               throw new CallException.NotLeader(leader);
@@ -90,7 +92,26 @@ class RouterTest {
   }
 
   @Test
-  void aRequestThatNobodyTookIsKnownToHaveFailed() {
+void aCutLinkIsPassedByWayOfAnotherReplica() {
+network.lose((from, to) -> from.equals(CLIENT) && to.equals(leader));
+
+assertThat(router.callWith(0, Ping::new, Duration.ofHours(1))).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(new Pong(leader, true));
+
+network.lose((from, to) -> from.equals(CLIENT) && !to.equals(leader));
+assertThat(router.callWith(0, Ping::new, Duration.ofHours(1))).succeedsWithin(Duration.ofSeconds(30));
+}
+
+@Test
+void aRelayLendsNoRightsAndReachesOnlyItsGroup() {
+Transport outsider = network.join(new NodeId("outsider"), NodeKind.BRANCH_GATEWAY);
+
+for (NodeId to : List.of(leader, CLIENT)) {
+assertThatThrownBy(() -> scheduler.await(Relay.call(outsider, REPLICAS.get(1), to, 0, new Ping(false), Router.PATIENCE))).isInstanceOf(CallException.Refused.class);
+}
+assertThat(served).hasValue(0);
+}
+
+@Test void aRequestThatNobodyTookIsKnownToHaveFailed() {
     leader = null;
 
     assertThatThrownBy(() -> ping(SHORT))

@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
@@ -54,6 +55,7 @@ final class Applier<R> {
   private boolean resumed;
   private boolean discarded;
   private int installs;
+private int blockedTicks;
   private long leadTerm;
   private long leadFrom = Long.MAX_VALUE;
   private boolean serving;
@@ -86,7 +88,15 @@ final class Applier<R> {
     return stalled;
   }
 
-  /** Returns whether the log cannot take the state further. */
+  void tick() {
+blockedTicks = loop.blocked() ? blockedTicks + 1 : 0;
+}
+
+boolean blocked() {
+return blockedTicks >= Ticks.BLOCKED;
+}
+
+/** Returns whether the log cannot take the state further. */
   boolean needsSnapshot() {
     return discarded || cursor < log.oldestIndex();
   }

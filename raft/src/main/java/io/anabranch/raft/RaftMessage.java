@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.raft.log.Entry;
@@ -27,7 +28,9 @@ sealed interface RaftMessage extends Message {
     READY,
     SHORT_OF_DISK,
     STALLED,
-    NEEDS_SNAPSHOT,
+/** The state machine's loop is stuck in one task. */
+BLOCKED,
+NEEDS_SNAPSHOT,
     CANNOT_WRITE
   }
 

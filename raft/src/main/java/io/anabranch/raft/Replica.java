@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
@@ -311,6 +312,7 @@ final class Replica {
       return;
     }
     strand.schedule(Ticks.untilNext(config.self(), scheduler.nanos()), this::tick);
+    applier.tick();
     if (following != null) {
       following.tick();
     }
@@ -453,7 +455,10 @@ final class Replica {
     if (wantsSnapshot()) {
       return Fitness.NEEDS_SNAPSHOT;
     }
-    if (applier.stalled()) {
+    if (applier.blocked()) {
+return Fitness.BLOCKED;
+}
+if (applier.stalled()) {
       return Fitness.STALLED;
     }
     return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
@@ -485,7 +490,8 @@ final class Replica {
           "cannot write its log: "
               + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
       case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
-      case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
+      case BLOCKED -> "is stuck in one task, perhaps on its disk";
+case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
       case READY, SHORT_OF_DISK -> {
         if (!admission.isOpen()) {
           yield admission.reason();

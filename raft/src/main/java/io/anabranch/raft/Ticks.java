@@ -30,7 +30,10 @@ final class Ticks {
   /** How long a leader may be unable to apply before it hands over. */
   static final int STALL = 2;
 
-  static final int PREFERRED_STEADY = 10 * SECOND;
+  /** With a first look and {@link #STALL}, a blocked loop gets as long as a silent process. */
+static final int BLOCKED = 6;
+
+static final int PREFERRED_STEADY = 10 * SECOND;
   static final int SNAPSHOT_LEASE = 30 * SECOND;
 
   private Ticks() {}

@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
@@ -56,6 +57,7 @@ final class Replica implements ShardHost, LocalShard {
   private final TreeDigests digests = new TreeDigests();
   private final ShardMachine machine;
   private final DiskWatch disks;
+private final Standings standings;
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
   private volatile Store store;
@@ -79,7 +81,8 @@ final class Replica implements ShardHost, LocalShard {
         config.replicas().get(config.shard()).stream()
             .filter(member -> !member.equals(transport.self()))
             .toList();
-    this.disks = new DiskWatch(peers.size() + 1);
+    this.standings = new Standings(scheduler);
+this.disks = new DiskWatch(peers.size() + 1);
     this.store = folders.open();
     this.machine = new ShardMachine(this, folders);
   }
@@ -125,14 +128,16 @@ final class Replica implements ShardHost, LocalShard {
 
   void startLeading(long term) {
     leader = new Leader(term, this);
-    role().startLeading();
+    standings.startLeading(term);
+role().startLeading();
   }
 
   void stopLeading() {
     Leader ending = leader;
     if (ending != null) {
       leader = null;
-      ending.stop();
+standings.stopLeading();
+ending.stop();
       role().stopLeading();
     }
   }
@@ -149,7 +154,11 @@ final class Replica implements ShardHost, LocalShard {
     return leader;
   }
 
-  Applier applier() {
+  Standings standings() {
+return standings;
+}
+
+Applier applier() {
     return Objects.requireNonNull(applier);
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeKind;
@@ -58,7 +59,8 @@ public final class ShardServer implements AutoCloseable {
     scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
     var server = new ShardServer(replica);
     server.serveAsReplica(transport, Set.of(config.kind()));
-    server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), replica::leader));
+    server.registrations.add(transport.relay(config.shard(), Set.copyOf(config.replicas().get(config.shard())), Set.of(config.kind(), LeaderEndpoints.gatewayOf(config.kind()), NodeKind.CATALOG)));
+server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), replica::leader));
     return server;
   }
 
@@ -101,12 +103,7 @@ public final class ShardServer implements AutoCloseable {
             group,
             ShardRequests.Locate.class,
             NodeKind.ANY,
-            (_, _) -> {
-              Leader leader = replica.leader();
-              return CompletableFuture.completedFuture(
-                  new ShardRequests.Standing(
-                      leader != null, leader == null ? 0 : leader.term().number()));
-            }));
+            (_, _) -> replica.standings().ask()));
     registrations.add(
         transport.serve(
             group,

@@ -1,5 +1,6 @@
 package io.anabranch.simulation;
 
+
 import com.google.common.base.Throwables;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
@@ -237,7 +238,12 @@ public final class SimulatedProcess implements Scheduler {
       }
     }
 
-    private void finish(Runnable task) {
+    @Override
+public boolean blocked() {
+return busyUntil - world.nanos() > SLOW.toNanos();
+}
+
+private void finish(Runnable task) {
       task.run();
       unfinished--;
     }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -44,10 +45,7 @@ public final class LeaderEndpoints {
       LocalShard shard, NodeKind kind, Supplier<@Nullable Leader> leader) {
     var endpoints = new LeaderEndpoints(shard, leader);
     endpoints.serveGateways(
-        Set.of(
-            kind == NodeKind.PRODUCTION_SHARD
-                ? NodeKind.PRODUCTION_GATEWAY
-                : NodeKind.BRANCH_GATEWAY));
+        Set.of(gatewayOf(kind)));
     endpoints.serveShards(Set.of(kind));
     endpoints.serveSwitches(Set.of(NodeKind.CATALOG), Set.of(NodeKind.CATALOG, kind));
     if (kind == NodeKind.PRODUCTION_SHARD) {
@@ -56,7 +54,11 @@ public final class LeaderEndpoints {
     return endpoints.registrations;
   }
 
-  private void serveGateways(Set<NodeKind> gateways) {
+  public static NodeKind gatewayOf(NodeKind shard) {
+return shard == NodeKind.PRODUCTION_SHARD ? NodeKind.PRODUCTION_GATEWAY : NodeKind.BRANCH_GATEWAY;
+}
+
+private void serveGateways(Set<NodeKind> gateways) {
     serve(
         StatementRequests.Query.class,
         gateways,

@@ -1,0 +1,89 @@
+package io.anabranch.net;
+
+import io.anabranch.base.Bytes;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.anabranch.base.Futures;
+import java.util.List;
+import java.util.Set;
+/**
+ * Takes requests round a cut link: one member of a group passes them on to another. The receiver
+ * judges each by the credential of the node that first sent it, so a relay adds no rights.
+ */
+public final class Relay {
+  /** Asks a member for a sign of life, which its network thread gives at once. */
+  public record Knock() implements Request<Done> {
+    @Override
+    public Lane lane() {
+      return Lane.CONTROL;
+    }
+  }
+
+  private record Forward(NodeId to, Lane lane, long tag, Bytes body, Duration timeout)
+      implements Request<Reply> {}
+
+  private record Forwarded(Peer origin, Lane lane, long tag, Bytes body)
+      implements Request<Reply> {}
+
+  private Relay() {}
+
+  /** Like {@link Transport#call}, by way of another member of the receiver's group. */
+  public static <R> CompletableFuture<R> call(
+      Transport transport, NodeId via, NodeId to, int group, Request<R> request, Duration timeout) {
+    return Call.start(
+        group,
+        request,
+        (envelope, call) ->
+            transport
+                .call(
+                    via,
+                    group,
+                    new Forward(to, request.lane(), envelope.tag(), envelope.body(), timeout),
+                    timeout)
+                .whenComplete((reply, failure) -> {
+                  if (failure == null) {
+                    call.complete(reply);
+                  } else {
+                    call.fail((RuntimeException) Futures.cause(failure));
+                  }
+                }));
+  }
+
+  static Transport.Registration serve(
+      Transport transport, Services services, int group, Set<NodeId> members, Set<NodeKind> callers) {
+    var registrations =
+        List.of(
+            transport.serve(
+                group, Knock.class, callers, (_, _) -> CompletableFuture.completedFuture(Done.DONE)),
+            transport.serve(
+                group,
+                Forward.class,
+                callers,
+                (origin, request) -> {
+                  requireMember(members, request.to());
+                  var forwarded =
+                      new Forwarded(origin, request.lane(), request.tag(), request.body());
+                  return transport.call(request.to(), group, forwarded, request.timeout());
+                }),
+            transport.serve(
+                group,
+                Forwarded.class,
+                Set.of(transport.kind()),
+                (relay, request) -> {
+                  requireMember(members, relay.id());
+                  var reply = new CompletableFuture<Reply>();
+                  services.answer(
+                      request.origin(),
+                      new Envelope(group, request.tag(), request.body()),
+                      reply::complete);
+                  return reply;
+                }));
+    return () -> registrations.forEach(Transport.Registration::close);
+  }
+
+  private static void requireMember(Set<NodeId> members, NodeId node) {
+    if (!members.contains(node)) {
+      throw new CallException.Refused(node + " is not a member of the group");
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.anabranch.protocol;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.anabranch.net.CallException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import io.anabranch.base.Futures;
+import java.util.List;
+import io.anabranch.net.NodeId;
+import org.jspecify.annotations.Nullable;
+import io.anabranch.net.Relay;
+import io.anabranch.net.Request;
+import java.util.Set;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.ShardRequests.Locate;
+/** Finds out for a {@link Route} which replica leads, and by which way that one can be reached. */
+final class Scout {
+  /**
+   * A leader, and the replica that passes requests on to it if the link to it is cut.
+   */
+  record Way(NodeId leader, @Nullable NodeId via) {}
+
+  /** Hears of findings, on any thread. */
+  interface Listener {
+    void leads(NodeId replica, long term);
+
+    /** The first way gave no answer, and the second did. */
+    void detour(Way silent, Way open);
+  }
+
+  private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration KNOCK_TIMEOUT = Duration.ofMillis(250);
+
+  /** The first use of another way waits for handshakes. */
+  private static final Duration DETOUR_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Transport transport;
+  private final int shard;
+  private final List<NodeId> replicas;
+  private final Listener listener;
+  private final Set<NodeId> asked = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean knocking = new AtomicBoolean();
+
+  Scout(Transport transport, int shard, List<NodeId> replicas, Listener listener) {
+    this.transport = transport;
+    this.shard = shard;
+    this.replicas = replicas;
+    this.listener = listener;
+  }
+
+  <R> CompletableFuture<R> send(Way way, Request<R> request, Duration timeout) {
+    return way.via() == null
+        ? transport.call(way.leader(), shard, request, timeout)
+        : Relay.call(transport, way.via(), way.leader(), shard, request, timeout);
+  }
+
+  /** Has a question waiting at each replica but one, which it answers the moment that it leads. */
+  void survey(@Nullable NodeId except) {
+    for (NodeId replica : replicas) {
+      if (!replica.equals(except) && asked.add(replica)) {
+        transport
+            .call(replica, shard, new Locate(), LOCATE_TIMEOUT)
+            .whenComplete((standing, failure) -> {
+              asked.remove(replica);
+              if (failure == null && standing.leading()) {
+                listener.leads(replica, standing.term());
+              }
+            });
+      }
+    }
+  }
+
+  /** Tells a leader that is slow from one that cannot be reached, and then tries the other ways. */
+  void check(Way way) {
+    if (replicas.size() > 1 && knocking.compareAndSet(false, true)) {
+      send(way, new Relay.Knock(), KNOCK_TIMEOUT)
+          .whenComplete((_, failure) -> {
+            knocking.set(false);
+            if (failure != null && !(Futures.cause(failure) instanceof CallException.Refused)) {
+              tryOthers(way);
+            }
+          });
+    }
+  }
+
+  /** Ends a detour if the link works again, on the lane that statements take. */
+  void checkLink(Way detour) {
+    var direct = new Way(detour.leader(), null);
+    send(direct, new Locate(), LOCATE_TIMEOUT).thenRun(() -> listener.detour(detour, direct));
+  }
+
+  private void tryOthers(Way silent) {
+    for (NodeId replica : replicas) {
+      var other = new Way(silent.leader(), replica.equals(silent.leader()) ? null : replica);
+      if (!other.equals(silent)) {
+        send(other, new Relay.Knock(), DETOUR_TIMEOUT).thenRun(() -> listener.detour(silent, other));
+      }
+    }
+  }
+}
