@@ -1,23 +1,19 @@
 package io.anabranch.net;
 
 import io.anabranch.base.Bytes;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.anabranch.base.Futures;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Takes requests round a cut link: one member of a group passes them on to another. The receiver
  * judges each by the credential of the node that first sent it, so a relay adds no rights.
  */
 public final class Relay {
   /** Asks a member for a sign of life, which its network thread gives at once. */
-  public record Knock() implements Request<Done> {
-    @Override
-    public Lane lane() {
-      return Lane.CONTROL;
-    }
-  }
+  public record Knock(Lane lane) implements Request<Done> {}
 
   private record Forward(NodeId to, Lane lane, long tag, Bytes body, Duration timeout)
       implements Request<Reply> {}
@@ -50,11 +46,18 @@ public final class Relay {
   }
 
   static Transport.Registration serve(
-      Transport transport, Services services, int group, Set<NodeId> members, Set<NodeKind> callers) {
+      Transport transport,
+      Services services,
+      int group,
+      Set<NodeId> members,
+      Set<NodeKind> callers) {
     var registrations =
         List.of(
             transport.serve(
-                group, Knock.class, callers, (_, _) -> CompletableFuture.completedFuture(Done.DONE)),
+                group,
+                Knock.class,
+                callers,
+                (_, _) -> CompletableFuture.completedFuture(Done.DONE)),
             transport.serve(
                 group,
                 Forward.class,

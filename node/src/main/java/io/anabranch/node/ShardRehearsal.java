@@ -1,33 +1,22 @@
 package io.anabranch.node;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.expr.Environment;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Typing;
-import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Table;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.DatabaseClient;
-import io.anabranch.protocol.client.Session;
-import io.anabranch.protocol.client.Transaction;
-import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Operation;
-import io.anabranch.protocol.sql.Plan;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
@@ -39,15 +28,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a throwaway shard, inside this process, through a few statements and a handover.
+ * Runs two throwaway shards, inside this process, through statements, commits and a handover.
  *
  * <p>A follower never runs a leader's code. Without this, a node that takes over first loads and
  * links some 700 classes, and every write waits for that.
@@ -56,16 +46,21 @@ final class ShardRehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(ShardRehearsal.class);
   private static final List<NodeId> MEMBERS =
       List.of(new NodeId("rehearsal-1"), new NodeId("rehearsal-2"));
+  private static final List<List<NodeId>> SHARDS =
+      List.of(MEMBERS, List.of(new NodeId("rehearsal-3")));
+
+  /** The JVM compiles a method after 200 calls. */
+  private static final int ROUNDS = 250;
+
+  private static final Duration LONGEST = Duration.ofSeconds(1);
   private static final RaftTuning SMALL_LOG =
       new RaftTuning(16 << 10, 64 << 10, 64 << 10, 64 << 10);
   private static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
-  private static final String TABLE =
-      "CREATE TABLE t (id bigint PRIMARY KEY, amount bigint NOT NULL); CREATE INDEX ON t (id, amount)";
 
   private final Scheduler scheduler;
   private final MemoryNetwork network;
   private final Router router;
-  private final List<ShardServer> servers = new ArrayList<>();
+  private final Map<NodeId, ShardServer> servers = new LinkedHashMap<>();
 
   private ShardRehearsal(Scheduler scheduler, MemoryNetwork network) {
     this.scheduler = scheduler;
@@ -74,7 +69,7 @@ final class ShardRehearsal {
         new Router(
             network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
             scheduler,
-            List.of(MEMBERS));
+            SHARDS);
   }
 
   /** Blocks. A failure, such as a full disk, costs only the speed of the first handover. */
@@ -82,10 +77,14 @@ final class ShardRehearsal {
     try (var network = new MemoryNetwork(scheduler)) {
       var rehearsal = new ShardRehearsal(scheduler, network);
       try {
-        MEMBERS.forEach(member -> rehearsal.start(member, folder, storage));
+        for (int shard = 0; shard < SHARDS.size(); shard++) {
+          for (NodeId member : SHARDS.get(shard)) {
+            rehearsal.start(shard, member, folder, storage);
+          }
+        }
         rehearsal.play();
       } finally {
-        rehearsal.servers.forEach(ShardServer::close);
+        rehearsal.servers.values().forEach(ShardServer::close);
         DurableFiles.delete(folder);
       }
     } catch (IOException | RuntimeException e) {
@@ -93,18 +92,19 @@ final class ShardRehearsal {
     }
   }
 
-  private void start(NodeId member, Path folder, Storage storage) {
+  private void start(int shard, NodeId member, Path folder, Storage storage) {
     Transport transport = network.join(member, NodeKind.PRODUCTION_SHARD);
     var config =
         new ShardConfig(
             folder.resolve(member.name()),
-            0,
+            shard,
             NodeKind.PRODUCTION_SHARD,
-            List.of(MEMBERS),
-            MEMBERS.getFirst(),
+            SHARDS,
+            SHARDS.get(shard).getFirst(),
             SMALL_LOG);
     var retention = new LogRetention(1 << 20, Duration.ofMinutes(1));
-    servers.add(
+    servers.put(
+        member,
         ShardServer.start(
             config,
             transport,
@@ -116,42 +116,20 @@ final class ShardRehearsal {
   private void play() {
     DatabaseClient database = new ClusterClient(router, scheduler).database(DATABASE);
     createTable(database.refreshSchema());
-    Schema schema = database.refreshSchema();
-    Table table = schema.table("t");
-    Column column = table.columns().getLast();
-    Expr amount = new Expr.ColumnRef(column.type(), column.id());
-    var source =
-        new Operation.Source(
-            table.id(), null, false, Typing.operator("=", List.of(amount, amount)));
-    var insert =
-        new Plan(schema.version(), new Operation.Insert(table.id(), null, List.of()), List.of());
-    var update =
-        new Plan(
-            schema.version(),
-            new Operation.Update(
-                source,
-                List.of(
-                    new Operation.Assignment(
-                        column.id(), Typing.operator("+", List.of(amount, amount)))),
-                List.of()),
-            List.of());
-    var select =
-        new Plan(
-            schema.version(),
-            new Operation.Select(source, List.of(amount), List.of(), Operation.Locking.NONE),
-            List.of());
+    var script = new RehearsalScript(database, SHARDS.size());
+    script.transfer(() -> scheduler.await(leader(0).raft().handOver()));
+    long deadline = scheduler.nanos() + LONGEST.toNanos();
+    for (int round = 0; round < ROUNDS && scheduler.nanos() - deadline < 0; round++) {
+      script.singleRows();
+      if (round % 8 == 0) {
+        script.transfer(() -> {});
+      }
+    }
+  }
 
-    var codec = new RowCodec(table.layout());
-    Bytes row = codec.encode(List.of(1L, 1L));
-    Arguments none = insert.arguments(List.of(), Environment.DEFAULT);
-    Map<Integer, Arguments> byKey = Map.of(0, none.withKeys(List.of(codec.key(row))));
-    Session session = database.session();
-    session.execute(insert, Map.of(0, none.withRows(List.of(row)))).close();
-    session.execute(update, byKey).close();
-    session.execute(select, byKey).close();
-    Transaction transaction = session.begin();
-    transaction.execute(update, byKey).close();
-    transaction.commit();
+  private ShardServer leader(int shard) {
+    router.ask(shard, new ShardRequests.ReadPosition(DATABASE));
+    return Objects.requireNonNull(servers.get(router.leader(shard)));
   }
 
   /**
@@ -160,17 +138,24 @@ final class ShardRehearsal {
   private void createTable(Schema empty) {
     var ids = new AtomicLong();
     SchemaChange change =
-        SchemaEditor.apply(empty, TABLE, new EditContext(ids::incrementAndGet, Instant.EPOCH, 0))
+        SchemaEditor.apply(
+                empty,
+                RehearsalScript.TABLE,
+                new EditContext(ids::incrementAndGet, Instant.EPOCH, 0))
             .change();
-    ShardServer leader = servers.get(MEMBERS.indexOf(router.leader(0)));
-    for (ShardCommand command :
+    List<ShardCommand> commands =
         List.of(
             new ShardCommand.Begin(DATABASE, 1, new SwitchPlan(empty.version(), change, null), 0),
             new ShardCommand.Arm(DATABASE, 1, 1, 0),
-            new ShardCommand.Swap(DATABASE, 1, 1, 0, 0))) {
-      scheduler.await(
-          leader.raft().propose(leader.status().term(), Wire.encode(ShardCommand.class, command)));
+            new ShardCommand.Swap(DATABASE, 1, 1, 0, 0));
+    for (int shard = 0; shard < SHARDS.size(); shard++) {
+      ShardServer leader = leader(shard);
+      for (ShardCommand command : commands) {
+        scheduler.await(
+            leader
+                .raft()
+                .propose(leader.status().term(), Wire.encode(ShardCommand.class, command)));
+      }
     }
-    scheduler.await(leader.raft().handOver());
   }
 }

@@ -1,21 +1,21 @@
 package io.anabranch.protocol;
 
-
-import java.util.ArrayList;
-import io.anabranch.net.CallException;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.anabranch.base.Futures;
-import java.util.LinkedHashSet;
-import java.util.List;
-import io.anabranch.net.NodeId;
-import org.jspecify.annotations.Nullable;
-import io.anabranch.net.Request;
 import io.anabranch.base.Scheduler;
-import java.util.Set;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.Scout.Way;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The way to one shard's leader. One timer watches all the calls in flight, and only while there
  * are any, so that a call costs no timer of its own and an idle route costs nothing.
@@ -30,22 +30,25 @@ final class Route implements Scout.Listener {
   private final Scheduler scheduler;
   private final int shard;
   private final List<NodeId> replicas;
+  private final boolean detours;
   private final Scout scout;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private Way way;
   private long leaderTerm;
   private long nextSurveyNanos;
-private long nextCheckNanos;
+  private long nextCheckNanos;
   private boolean watching;
 
-  Route(Transport transport, Scheduler scheduler, int shard, List<NodeId> replicas) {
+  Route(
+      Transport transport, Scheduler scheduler, int shard, List<NodeId> replicas, boolean detours) {
+    this.detours = detours && replicas.size() > 1;
     this.scheduler = scheduler;
     this.shard = shard;
     this.replicas = List.copyOf(replicas);
     this.scout = new Scout(transport, shard, this.replicas, this);
     this.way = new Way(replicas.getFirst(), null);
     this.nextSurveyNanos = scheduler.nanos();
-this.nextCheckNanos = nextSurveyNanos;
+    this.nextCheckNanos = nextSurveyNanos;
   }
 
   synchronized NodeId leader() {
@@ -114,11 +117,11 @@ this.nextCheckNanos = nextSurveyNanos;
       }
       Way present = way;
       if (refused || (slow && now - nextSurveyNanos >= 0)) {
-nextSurveyNanos = now + SLOW_NANOS / 2;
+        nextSurveyNanos = now + SLOW_NANOS / 2;
         NodeId except = refused ? null : present.leader();
         actions.add(() -> scout.survey(except));
       }
-      if ((slow || present.via() != null) && now - nextCheckNanos >= 0) {
+      if (detours && (slow || present.via() != null) && now - nextCheckNanos >= 0) {
         nextCheckNanos = now + CHECK_INTERVAL_NANOS;
         actions.add(() -> check(present));
       }

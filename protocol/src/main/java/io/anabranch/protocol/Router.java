@@ -1,6 +1,5 @@
 package io.anabranch.protocol;
 
-
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
@@ -18,7 +17,8 @@ import java.util.stream.IntStream;
  * Sends requests to the leaders of one cluster's shards. Any thread may use it.
  *
  * <p>A frozen or cut-off leader refuses nothing, so while a request is slow the router keeps asking
- * the other replicas whether one of them leads, and sends the request again as soon as one does. If only the link to the leader is cut, requests go by way of another replica.
+ * the other replicas whether one of them leads, and sends the request again as soon as one does. If
+ * only the link to the leader is cut, requests go by way of another replica.
  *
  * <p>A call fails with the handler's {@link SqlException}, with {@link CallException.Refused}, or,
  * once its patience has run out, with {@link CallException.NotDelivered} if no copy of the request
@@ -37,11 +37,22 @@ public final class Router {
 
   /** Takes the replicas of each shard, by shard number. */
   public Router(Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
+    this(transport, scheduler, replicas, true);
+  }
+
+  private Router(
+      Transport transport, Scheduler scheduler, List<List<NodeId>> replicas, boolean detours) {
     this.transport = transport;
     this.scheduler = scheduler;
     for (int shard = 0; shard < replicas.size(); shard++) {
-      routes.add(new Route(transport, scheduler, shard, replicas.get(shard)));
+      routes.add(new Route(transport, scheduler, shard, replicas.get(shard), detours));
     }
+  }
+
+  /** Returns a router for a node of the other cluster, whose requests no replica passes on. */
+  public static Router withoutDetours(
+      Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
+    return new Router(transport, scheduler, replicas, false);
   }
 
   public int shardCount() {

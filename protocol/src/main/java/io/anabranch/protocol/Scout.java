@@ -1,24 +1,22 @@
 package io.anabranch.protocol;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.anabranch.net.CallException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import io.anabranch.base.Futures;
-import java.util.List;
+import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.net.Relay;
 import io.anabranch.net.Request;
-import java.util.Set;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.ShardRequests.Locate;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
 /** Finds out for a {@link Route} which replica leads, and by which way that one can be reached. */
 final class Scout {
-  /**
-   * A leader, and the replica that passes requests on to it if the link to it is cut.
-   */
+  /** A leader, and the replica that passes requests on to it if the link to it is cut. */
   record Way(NodeId leader, @Nullable NodeId via) {}
 
   /** Hears of findings, on any thread. */
@@ -30,6 +28,7 @@ final class Scout {
   }
 
   private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Relay.Knock KNOCK = new Relay.Knock(Lane.CONTROL);
   private static final Duration KNOCK_TIMEOUT = Duration.ofMillis(250);
 
   /** The first use of another way waits for handshakes. */
@@ -73,11 +72,11 @@ final class Scout {
 
   /** Tells a leader that is slow from one that cannot be reached, and then tries the other ways. */
   void check(Way way) {
-    if (replicas.size() > 1 && knocking.compareAndSet(false, true)) {
-      send(way, new Relay.Knock(), KNOCK_TIMEOUT)
+    if (knocking.compareAndSet(false, true)) {
+      send(way, KNOCK, KNOCK_TIMEOUT)
           .whenComplete((_, failure) -> {
             knocking.set(false);
-            if (failure != null && !(Futures.cause(failure) instanceof CallException.Refused)) {
+            if (failure != null) {
               tryOthers(way);
             }
           });
@@ -87,14 +86,15 @@ final class Scout {
   /** Ends a detour if the link works again, on the lane that statements take. */
   void checkLink(Way detour) {
     var direct = new Way(detour.leader(), null);
-    send(direct, new Locate(), LOCATE_TIMEOUT).thenRun(() -> listener.detour(detour, direct));
+    send(direct, new Relay.Knock(Lane.FOREGROUND), DETOUR_TIMEOUT)
+        .thenRun(() -> listener.detour(detour, direct));
   }
 
   private void tryOthers(Way silent) {
     for (NodeId replica : replicas) {
       var other = new Way(silent.leader(), replica.equals(silent.leader()) ? null : replica);
       if (!other.equals(silent)) {
-        send(other, new Relay.Knock(), DETOUR_TIMEOUT).thenRun(() -> listener.detour(silent, other));
+        send(other, KNOCK, DETOUR_TIMEOUT).thenRun(() -> listener.detour(silent, other));
       }
     }
   }

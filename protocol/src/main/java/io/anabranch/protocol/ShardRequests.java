@@ -1,18 +1,19 @@
 package io.anabranch.protocol;
 
-
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
-import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
 
 /** Small requests about a shard as a whole. Every one may be repeated. */
 public final class ShardRequests {
   private ShardRequests() {}
 
-  /** Asks any replica whether it leads. One that does not may wait half a second, in case it soon does. It takes the lane of statements, and so opens the connection that they need next. */
-public record Locate() implements Request<Standing> {}
+  /**
+   * Asks any replica whether it leads. One that does not may wait half a second, in case it soon
+   * does. It takes the lane of statements, and so opens the connection that they need next.
+   */
+  public record Locate() implements Request<Standing> {}
 
   /**
    * What a replica believes of itself. A deposed leader may not know yet, but its term is lower.

@@ -1,8 +1,5 @@
 package io.anabranch.protocol;
 
-import io.anabranch.net.Relay;
-import java.util.Set;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +10,7 @@ import io.anabranch.base.SystemScheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Relay;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.net.memory.MemoryNetwork;
@@ -20,6 +18,7 @@ import io.anabranch.protocol.ShardRequests.Locate;
 import io.anabranch.protocol.ShardRequests.Standing;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -35,13 +34,12 @@ class RouterTest {
   private static final List<NodeId> REPLICAS =
       List.of(new NodeId("a"), new NodeId("b"), new NodeId("c"));
   private static final NodeId CLIENT = new NodeId("client");
-private static final Duration SHORT = Duration.ofMillis(200);
+  private static final Duration SHORT = Duration.ofMillis(200);
 
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final Router router =
-      new Router(
-          network.join(CLIENT, NodeKind.CATALOG), scheduler, List.of(REPLICAS));
+      new Router(network.join(CLIENT, NodeKind.CATALOG), scheduler, List.of(REPLICAS));
   private final AtomicInteger served = new AtomicInteger();
   private volatile NodeId leader = REPLICAS.getFirst();
   private volatile RuntimeException failure;
@@ -51,12 +49,15 @@ private static final Duration SHORT = Duration.ofMillis(200);
     for (NodeId replica : REPLICAS) {
       Transport transport = network.join(replica, NodeKind.PRODUCTION_SHARD);
       transport.relay(0, Set.copyOf(REPLICAS), NodeKind.ANY);
-transport.serve( 0, Locate.class,
+      transport.serve(
+          0,
+          Locate.class,
           NodeKind.ANY,
           (_, _) -> CompletableFuture.completedFuture(new Standing(replica.equals(leader), 1)));
       transport.serve(
           0,
-          Ping.class, Set.of(NodeKind.CATALOG),
+          Ping.class,
+          Set.of(NodeKind.CATALOG),
           (_, ping) -> {
             if (!replica.equals(leader)) {
               throw new CallException.NotLeader(leader);
@@ -92,26 +93,33 @@ transport.serve( 0, Locate.class,
   }
 
   @Test
-void aCutLinkIsPassedByWayOfAnotherReplica() {
-network.lose((from, to) -> from.equals(CLIENT) && to.equals(leader));
+  void aCutLinkIsPassedByWayOfAnotherReplica() {
+    network.lose((from, to) -> from.equals(CLIENT) && to.equals(leader));
 
-assertThat(router.callWith(0, Ping::new, Duration.ofHours(1))).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(new Pong(leader, true));
+    assertThat(router.callWith(0, Ping::new, Duration.ofHours(1)))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(new Pong(leader, true));
 
-network.lose((from, to) -> from.equals(CLIENT) && !to.equals(leader));
-assertThat(router.callWith(0, Ping::new, Duration.ofHours(1))).succeedsWithin(Duration.ofSeconds(30));
-}
+    network.lose((from, to) -> from.equals(CLIENT) && !to.equals(leader));
+    assertThat(router.callWith(0, Ping::new, Duration.ofHours(1)))
+        .succeedsWithin(Duration.ofSeconds(30));
+  }
 
-@Test
-void aRelayLendsNoRightsAndReachesOnlyItsGroup() {
-Transport outsider = network.join(new NodeId("outsider"), NodeKind.BRANCH_GATEWAY);
+  @Test
+  void aRelayLendsNoRightsAndReachesOnlyItsGroup() {
+    Transport outsider = network.join(new NodeId("outsider"), NodeKind.BRANCH_GATEWAY);
 
-for (NodeId to : List.of(leader, CLIENT)) {
-assertThatThrownBy(() -> scheduler.await(Relay.call(outsider, REPLICAS.get(1), to, 0, new Ping(false), Router.PATIENCE))).isInstanceOf(CallException.Refused.class);
-}
-assertThat(served).hasValue(0);
-}
+    for (NodeId to : List.of(leader, CLIENT)) {
+      assertThatThrownBy(() ->
+              scheduler.await(
+                  Relay.call(outsider, REPLICAS.get(1), to, 0, new Ping(false), Router.PATIENCE)))
+          .isInstanceOf(CallException.Refused.class);
+    }
+    assertThat(served).hasValue(0);
+  }
 
-@Test void aRequestThatNobodyTookIsKnownToHaveFailed() {
+  @Test
+  void aRequestThatNobodyTookIsKnownToHaveFailed() {
     leader = null;
 
     assertThatThrownBy(() -> ping(SHORT))

@@ -36,7 +36,7 @@ public final class ProductionLink {
     this.scheduler = scheduler;
     this.shard = shard;
     replicas = topology.production().get(shard);
-    router = new Router(transport, scheduler, topology.production());
+    router = Router.withoutDetours(transport, scheduler, topology.production());
   }
 
   public <R> R ask(Request<R> request) {

@@ -1,6 +1,5 @@
 package io.anabranch.shard.leader;
 
-
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -44,8 +43,7 @@ public final class LeaderEndpoints {
   public static List<Transport.Registration> register(
       LocalShard shard, NodeKind kind, Supplier<@Nullable Leader> leader) {
     var endpoints = new LeaderEndpoints(shard, leader);
-    endpoints.serveGateways(
-        Set.of(gatewayOf(kind)));
+    endpoints.serveGateways(Set.of(gatewayOf(kind)));
     endpoints.serveShards(Set.of(kind));
     endpoints.serveSwitches(Set.of(NodeKind.CATALOG), Set.of(NodeKind.CATALOG, kind));
     if (kind == NodeKind.PRODUCTION_SHARD) {
@@ -55,10 +53,12 @@ public final class LeaderEndpoints {
   }
 
   public static NodeKind gatewayOf(NodeKind shard) {
-return shard == NodeKind.PRODUCTION_SHARD ? NodeKind.PRODUCTION_GATEWAY : NodeKind.BRANCH_GATEWAY;
-}
+    return shard == NodeKind.PRODUCTION_SHARD
+        ? NodeKind.PRODUCTION_GATEWAY
+        : NodeKind.BRANCH_GATEWAY;
+  }
 
-private void serveGateways(Set<NodeKind> gateways) {
+  private void serveGateways(Set<NodeKind> gateways) {
     serve(
         StatementRequests.Query.class,
         gateways,
@@ -154,6 +154,11 @@ private void serveGateways(Set<NodeKind> gateways) {
         PeerRequests.Inquire.class,
         shards,
         (leader, request) -> leader.coordinator.inquire(request));
+    serve(
+        PeerRequests.Greet.class,
+        shards,
+        (leader, request) -> leader.term.onLoop(Introductions.answer(shard, request)));
+    serveOnLoop(PeerRequests.Meet.class, shards, request -> Introductions.meet(shard, request));
     serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
   }
 

@@ -2,6 +2,7 @@ package io.anabranch.shard.leader;
 
 import io.anabranch.net.Done;
 import io.anabranch.net.Message;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.sql.StatementRequests;
@@ -37,6 +38,12 @@ public final class PeerRequests {
     ABORTED,
     WAIT
   }
+
+  /** Asks a follower, which may soon lead, to connect with the leaders of other shards. */
+  public record Meet(List<Integer> shards) implements Request<Done> {}
+
+  /** Asks a leader to connect with the sender, a replica of the given shard. */
+  public record Greet(NodeId from, int shard) implements Request<Done> {}
 
   /** Asks who waits for whom. */
   public record ListWaits() implements Request<Waits> {}

@@ -54,7 +54,10 @@ final class Succession {
 
   /** Saves what is open, or returns false if the handover is not worth the pause. */
   CompletableFuture<Boolean> prepare(HandoverCause cause) {
-    return prepare(cause, term.nanos() + HEAVY_PATIENCE.toNanos());
+    long deadlineNanos = term.nanos() + HEAVY_PATIENCE.toNanos();
+    return cause == HandoverCause.TROUBLE
+        ? prepare(cause, deadlineNanos)
+        : Introductions.make(term).thenCompose(_ -> prepare(cause, deadlineNanos));
   }
 
   void tick() {

@@ -12,6 +12,9 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -29,6 +32,7 @@ public final class Term {
   private final long number;
   private final LocalShard shard;
   private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
+  private final Set<Integer> partners = new TreeSet<>();
   private long bytesInFlight;
   private boolean ended;
 
@@ -137,7 +141,13 @@ public final class Term {
 
   /** Sends a request to the leader of a shard of this cluster. */
   public <R> CompletableFuture<R> call(int to, Request<R> request, Duration patience) {
+    partners.add(to);
     return onLoop(shard.router().call(to, request, patience));
+  }
+
+  /** Returns the other shards that this leader has called. */
+  List<Integer> partners() {
+    return partners.stream().filter(other -> other != shard.shard()).toList();
   }
 
   void end() {
