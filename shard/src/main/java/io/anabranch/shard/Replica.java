@@ -1,6 +1,5 @@
 package io.anabranch.shard;
 
-
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
@@ -57,7 +56,7 @@ final class Replica implements ShardHost, LocalShard {
   private final TreeDigests digests = new TreeDigests();
   private final ShardMachine machine;
   private final DiskWatch disks;
-private final Standings standings;
+  private final Standings standings;
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
   private volatile Store store;
@@ -82,7 +81,7 @@ private final Standings standings;
             .filter(member -> !member.equals(transport.self()))
             .toList();
     this.standings = new Standings(scheduler);
-this.disks = new DiskWatch(peers.size() + 1);
+    this.disks = new DiskWatch(peers.size() + 1);
     this.store = folders.open();
     this.machine = new ShardMachine(this, folders);
   }
@@ -129,15 +128,15 @@ this.disks = new DiskWatch(peers.size() + 1);
   void startLeading(long term) {
     leader = new Leader(term, this);
     standings.startLeading(term);
-role().startLeading();
+    role().startLeading();
   }
 
   void stopLeading() {
     Leader ending = leader;
     if (ending != null) {
       leader = null;
-standings.stopLeading();
-ending.stop();
+      standings.stopLeading();
+      ending.stop();
       role().stopLeading();
     }
   }
@@ -155,10 +154,10 @@ ending.stop();
   }
 
   Standings standings() {
-return standings;
-}
+    return standings;
+  }
 
-Applier applier() {
+  Applier applier() {
     return Objects.requireNonNull(applier);
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.shard;
 
-
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeKind;
@@ -10,7 +9,6 @@ import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
 import io.anabranch.raft.RaftStatus;
-import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.leader.LeaderEndpoints;
 import io.anabranch.shard.leader.PeerRequests;
 import io.anabranch.shard.leader.PeerRequests.Possession;
@@ -59,8 +57,12 @@ public final class ShardServer implements AutoCloseable {
     scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
     var server = new ShardServer(replica);
     server.serveAsReplica(transport, Set.of(config.kind()));
-    server.registrations.add(transport.relay(config.shard(), Set.copyOf(config.replicas().get(config.shard())), Set.of(config.kind(), LeaderEndpoints.gatewayOf(config.kind()), NodeKind.CATALOG)));
-server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), replica::leader));
+    server.registrations.add(
+        transport.relay(
+            config.shard(),
+            Set.copyOf(config.replicas().get(config.shard())),
+            Set.of(config.kind(), LeaderEndpoints.gatewayOf(config.kind()), NodeKind.CATALOG)));
+    server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), replica::leader));
     return server;
   }
 
@@ -100,10 +102,7 @@ server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), rep
     Loop loop = replica.loop();
     registrations.add(
         transport.serve(
-            group,
-            ShardRequests.Locate.class,
-            NodeKind.ANY,
-            (_, _) -> replica.standings().ask()));
+            group, ShardRequests.Locate.class, NodeKind.ANY, (_, _) -> replica.standings().ask()));
     registrations.add(
         transport.serve(
             group,

@@ -1,9 +1,10 @@
 package io.anabranch.shard;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.anabranch.base.Scheduler;
 import io.anabranch.protocol.ShardRequests.Standing;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Answers those who look for the leader. A replica that does not lead keeps them waiting a little,
  * so that they hear the moment it does. Any thread may ask.

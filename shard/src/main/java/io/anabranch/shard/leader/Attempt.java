@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * it stays armed too long. While SWAPPING, commits wait for one log entry.
  */
 final class Attempt {
-  /** How long a write waits for a decision. The rest of the promised 300 ms is slack. */
-  private static final Duration BLOCK_LIMIT = Duration.ofMillis(220);
+  /**
+   * How long a write waits for a decision. If COMMIT comes at the last moment, the write still
+   * waits for the swap's entry, which gets the rest of the promised 300 ms.
+   */
+  private static final Duration BLOCK_LIMIT = Duration.ofMillis(170);
 
   private static final Duration ARMED_LIMIT = Duration.ofSeconds(2);
 
