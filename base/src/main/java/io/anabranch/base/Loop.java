@@ -1,6 +1,5 @@
 package io.anabranch.base;
 
-
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
@@ -20,12 +19,15 @@ public interface Loop extends Executor, AutoCloseable {
     execute(task);
   }
 
-  /** Returns whether one task has run ever since the last call, and has hardly used the processor: it waits for a disk or a lock. One caller may ask, from any thread. */
-default boolean blocked() {
-return false;
-}
+  /**
+   * Returns whether one task has run ever since the last call, and has hardly used the processor:
+   * it waits for a disk or a lock. One caller may ask, from any thread.
+   */
+  default boolean blocked() {
+    return false;
+  }
 
-Timer schedule(Duration delay, Runnable task);
+  Timer schedule(Duration delay, Runnable task);
 
   @Override
   void close();

@@ -1,9 +1,7 @@
 package io.anabranch.base;
 
-import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -67,12 +65,7 @@ public final class SystemScheduler implements Scheduler {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      Throwables.throwIfUnchecked(Futures.cause(e));
-      throw e;
-    }
+    return Futures.join(future);
   }
 
   @Override

@@ -1,8 +1,5 @@
 package io.anabranch.base;
 
-import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -10,7 +7,9 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +23,12 @@ final class ThreadLoop implements Loop {
   private static final Duration CLOSING_TIME = Duration.ofSeconds(10);
 
   /** A starved thread still gets more of the processor than one part in so many. */
-private static final int BLOCKED_PARTS = 20;
+  private static final int BLOCKED_PARTS = 20;
 
-/** A look at the running task, with its thread's processor time unless it was the first look. */
-private record Look(long task, long nanos, long processorNanos) {}
+  /** A look at the running task, with its thread's processor time unless it was the first look. */
+  private record Look(long task, long nanos, long processorNanos) {}
 
-private final String name;
+  private final String name;
   private final ScheduledThreadPoolExecutor executor;
   private final BorrowedTime borrowed;
 
@@ -37,9 +36,9 @@ private final String name;
   private final ReentrantLock turn = new ReentrantLock();
 
   private final AtomicInteger queued = new AtomicInteger();
-private final AtomicLong tasksStarted = new AtomicLong();
-private volatile @Nullable Thread runner;
-private volatile Look lastLook = new Look(0, 0, 0);
+  private final AtomicLong tasksStarted = new AtomicLong();
+  private volatile @Nullable Thread runner;
+  private volatile Look lastLook = new Look(0, 0, 0);
 
   ThreadLoop(String name, ScheduledThreadPoolExecutor executor, BorrowedTime borrowed) {
     this.name = name;
@@ -74,20 +73,26 @@ private volatile Look lastLook = new Look(0, 0, 0);
   }
 
   @Override
-public boolean blocked() {
-Thread thread = runner;
-Look before = lastLook;
-long task = tasksStarted.get();
-if (thread == null || task != before.task()) {
-lastLook = new Look(task, System.nanoTime(), 0);
-return false;
-}
-var now = new Look(task, System.nanoTime(), ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
-lastLook = now;
-return (now.processorNanos() - before.processorNanos()) * BLOCKED_PARTS < now.nanos() - before.nanos();
-}
+  public boolean blocked() {
+    Thread thread = runner;
+    Look before = lastLook;
+    long task = tasksStarted.get();
+    if (thread == null || task != before.task()) {
+      lastLook = new Look(task, System.nanoTime(), 0);
+      return false;
+    }
+    var now =
+        new Look(
+            task,
+            System.nanoTime(),
+            ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+    lastLook = now;
+    return (now.processorNanos() - before.processorNanos()) * BLOCKED_PARTS
+        < now.nanos() - before.nanos();
+  }
 
-@Override public Timer schedule(Duration delay, Runnable task) {
+  @Override
+  public Timer schedule(Duration delay, Runnable task) {
     var cancelled = new AtomicBoolean();
     // A brief task may cancel a timer that is already due, and is waiting for its turn.
     Runnable unlessCancelled =
@@ -131,15 +136,17 @@ return (now.processorNanos() - before.processorNanos()) * BLOCKED_PARTS < now.na
   }
 
   private void runOrHalt(Runnable task) {
-tasksStarted.incrementAndGet();
-runner = Thread.currentThread();
-try {
+    tasksStarted.incrementAndGet();
+    runner = Thread.currentThread();
+    try {
       task.run();
     } catch (Throwable failure) {
       try {
         LOG.error("Stopping: a task of {} failed", name, failure);
       } finally {
-        Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE); } }
-runner = null;
+        Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
+      }
+    }
+    runner = null;
   }
 }

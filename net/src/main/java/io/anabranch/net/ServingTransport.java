@@ -1,12 +1,26 @@
 package io.anabranch.net;
 
-
 import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** The serving half of a transport, which is the same whatever carries the bytes. */
 public abstract class ServingTransport implements Transport {
   protected final Services services = new Services();
+  protected final Peer peer;
+
+  protected ServingTransport(Peer peer) {
+    this.peer = peer;
+  }
+
+  @Override
+  public final NodeId self() {
+    return peer.id();
+  }
+
+  @Override
+  public final NodeKind kind() {
+    return peer.kind();
+  }
 
   @Override
   public final <R, Q extends Request<R>> Registration serve(
@@ -15,11 +29,12 @@ public abstract class ServingTransport implements Transport {
   }
 
   @Override
-public final Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers) {
-return Relay.serve(this, services, group, members, callers);
-}
+  public final Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers) {
+    return Relay.serve(this, services, group, members, callers);
+  }
 
-@Override public final <M extends Message> Registration receive(
+  @Override
+  public final <M extends Message> Registration receive(
       int group, Class<M> type, Set<NodeKind> senders, BiConsumer<Peer, M> receiver) {
     return services.receive(group, type, senders, receiver);
   }

@@ -1,6 +1,5 @@
 package io.anabranch.net;
 
-
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,11 +47,13 @@ public interface Transport {
   <R, Q extends Request<R>> Registration serve(
       int group, Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler);
 
-  /** Has this node pass the callers' requests on to the group's other members: see {@link Relay}. */
-Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers);
+  /**
+   * Has this node pass the callers' requests on to the group's other members: see {@link Relay}.
+   */
+  Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers);
 
-/**
-* Receives a record class, or every record of a sealed interface, from the given kinds of node.
+  /**
+   * Receives a record class, or every record of a sealed interface, from the given kinds of node.
    */
   <M extends Message> Registration receive(
       int group, Class<M> type, Set<NodeKind> senders, BiConsumer<Peer, M> receiver);

@@ -1,6 +1,5 @@
 package io.anabranch.raft;
 
-
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
@@ -55,7 +54,7 @@ final class Applier<R> {
   private boolean resumed;
   private boolean discarded;
   private int installs;
-private int blockedTicks;
+  private int blockedTicks;
   private long leadTerm;
   private long leadFrom = Long.MAX_VALUE;
   private boolean serving;
@@ -89,14 +88,14 @@ private int blockedTicks;
   }
 
   void tick() {
-blockedTicks = loop.blocked() ? blockedTicks + 1 : 0;
-}
+    blockedTicks = loop.blocked() ? blockedTicks + 1 : 0;
+  }
 
-boolean blocked() {
-return blockedTicks >= Ticks.BLOCKED;
-}
+  boolean blocked() {
+    return blockedTicks >= Ticks.BLOCKED;
+  }
 
-/** Returns whether the log cannot take the state further. */
+  /** Returns whether the log cannot take the state further. */
   boolean needsSnapshot() {
     return discarded || cursor < log.oldestIndex();
   }

@@ -1,6 +1,5 @@
 package io.anabranch.raft;
 
-
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.raft.log.Entry;
@@ -28,9 +27,9 @@ sealed interface RaftMessage extends Message {
     READY,
     SHORT_OF_DISK,
     STALLED,
-/** The state machine's loop is stuck in one task. */
-BLOCKED,
-NEEDS_SNAPSHOT,
+    /** The state machine's loop is stuck in one task. */
+    BLOCKED,
+    NEEDS_SNAPSHOT,
     CANNOT_WRITE
   }
 

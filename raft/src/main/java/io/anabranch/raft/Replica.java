@@ -1,6 +1,5 @@
 package io.anabranch.raft;
 
-
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
@@ -456,9 +455,9 @@ final class Replica {
       return Fitness.NEEDS_SNAPSHOT;
     }
     if (applier.blocked()) {
-return Fitness.BLOCKED;
-}
-if (applier.stalled()) {
+      return Fitness.BLOCKED;
+    }
+    if (applier.stalled()) {
       return Fitness.STALLED;
     }
     return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
@@ -491,7 +490,7 @@ if (applier.stalled()) {
               + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
       case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
       case BLOCKED -> "is stuck in one task, perhaps on its disk";
-case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
+      case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
       case READY, SHORT_OF_DISK -> {
         if (!admission.isOpen()) {
           yield admission.reason();

@@ -31,9 +31,9 @@ final class Ticks {
   static final int STALL = 2;
 
   /** With a first look and {@link #STALL}, a blocked loop gets as long as a silent process. */
-static final int BLOCKED = 6;
+  static final int BLOCKED = 6;
 
-static final int PREFERRED_STEADY = 10 * SECOND;
+  static final int PREFERRED_STEADY = 10 * SECOND;
   static final int SNAPSHOT_LEASE = 30 * SECOND;
 
   private Ticks() {}

@@ -107,21 +107,10 @@ public final class SimulatedNetwork {
 
   private final class Endpoint extends ServingTransport {
     final SimulatedProcess process;
-    final Peer peer;
 
     Endpoint(SimulatedProcess process, Peer peer) {
+      super(peer);
       this.process = process;
-      this.peer = peer;
-    }
-
-    @Override
-    public NodeKind kind() {
-      return peer.kind();
-    }
-
-    @Override
-    public NodeId self() {
-      return peer.id();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.anabranch.simulation;
 
-
-import com.google.common.base.Throwables;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -10,7 +8,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -194,12 +191,7 @@ public final class SimulatedProcess implements Scheduler {
       future.whenComplete((_, _) -> resumeSoon(waiting));
       Fiber.suspend();
     }
-    try {
-      return future.join();
-    } catch (CompletionException e) {
-      Throwables.throwIfUnchecked(Futures.cause(e));
-      throw e;
-    }
+    return Futures.join(future);
   }
 
   @Override
@@ -239,11 +231,11 @@ public final class SimulatedProcess implements Scheduler {
     }
 
     @Override
-public boolean blocked() {
-return busyUntil - world.nanos() > SLOW.toNanos();
-}
+    public boolean blocked() {
+      return busyUntil - world.nanos() > SLOW.toNanos();
+    }
 
-private void finish(Runnable task) {
+    private void finish(Runnable task) {
       task.run();
       unfinished--;
     }

@@ -19,25 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Users with their own tokens, on the command line, in SQL and in the example for CI. */
 class AccessControlTest {
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(2, 1);
     cluster.execute(
         PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)", "INSERT INTO t VALUES (1)");
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,12 +22,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * succeed.
  */
 class CatalogFailoverTest {
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 3);
   private static SteadyWriter writer;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(2, 3);
     cluster.execute(PRODUCTION, "CREATE TABLE t (id bigint PRIMARY KEY)");
     cluster.ok("branch", "create", "work");
     writer = new SteadyWriter(cluster, "t", "INSERT INTO t (id) VALUES (?)");
@@ -34,11 +34,9 @@ class CatalogFailoverTest {
 
   @AfterAll
   static void stop() throws SQLException {
-    try (TestCluster _ = cluster) {
-      writer.close();
-      cluster.ok("branch", "wait", "work");
-      cluster.ok("branch", "verify", "work");
-    }
+    writer.close();
+    cluster.ok("branch", "wait", "work");
+    cluster.ok("branch", "verify", "work");
   }
 
   @ParameterizedTest

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -16,12 +16,11 @@ import org.junit.jupiter.api.Test;
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final int PLOTTED_SECONDS = Integer.getInteger("console.plotted", 3);
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(4, 1);
   private Browser browser;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(4, 1);
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE charges (id bigint PRIMARY KEY, invoice_id bigint, amount_cents int, status varchar(16))",
@@ -29,11 +28,6 @@ class ConsoleTest {
         IntStream.range(0, 20_000)
             .mapToObj("(%1$d, %1$d / 9, %1$d, 'open')"::formatted)
             .collect(Collectors.joining(",", "INSERT INTO charges VALUES ", "")));
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
   }
 
   @BeforeEach

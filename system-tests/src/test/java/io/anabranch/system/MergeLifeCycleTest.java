@@ -9,31 +9,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.testkit.cluster.Failpoint;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Merges from request to end, on a real cluster. Each test has a table and branches of its own. */
 class MergeLifeCycleTest {
   private static final int REFUSED = 3;
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(2, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   @Test
   void queuedMergesWaitAndAreDiffedAgain() throws SQLException {

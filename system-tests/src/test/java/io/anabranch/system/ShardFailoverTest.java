@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,24 +25,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ShardFailoverTest {
   private static final String BRANCH = "work";
 
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(3, 3);
   private static Transfers transfers;
   private static int edits;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(3, 3);
     transfers = new Transfers(cluster);
     cluster.ok("branch", "create", BRANCH);
   }
 
   @AfterAll
   static void stop() throws SQLException {
-    try (TestCluster closing = cluster) {
-      transfers.close();
-      closing.ok("branch", "wait", BRANCH);
-      closing.ok("branch", "verify", BRANCH);
-    }
+    transfers.close();
+    cluster.ok("branch", "wait", BRANCH);
+    cluster.ok("branch", "verify", BRANCH);
   }
 
   @ParameterizedTest

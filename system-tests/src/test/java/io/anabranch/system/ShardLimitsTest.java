@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -24,11 +24,10 @@ class ShardLimitsTest {
   private static final String PRODUCTION = TestCluster.PRODUCTION;
   private static final int ROWS = 120_000;
 
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1);
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(1, 1);
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE t (id int PRIMARY KEY, n int, memo text)",
@@ -37,11 +36,6 @@ class ShardLimitsTest {
             + ", 'memo' FROM generate_series(0, "
             + (ROWS - 1)
             + ") i");
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
   }
 
   @Test

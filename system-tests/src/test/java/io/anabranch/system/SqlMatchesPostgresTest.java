@@ -18,8 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,20 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
  * types, rows, counts and SQLSTATEs. Rows are compared in order only under ORDER BY.
  */
 class SqlMatchesPostgresTest {
-  private static TestCluster cluster;
-  private static Postgres postgres;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(3, 1);
-    postgres = Postgres.start();
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-    postgres.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
+  @AutoClose private static final Postgres postgres = Postgres.start();
 
   /** A script has a statement on each line. */
   @ParameterizedTest

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,7 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,20 +30,12 @@ class TransactionsMatchPostgresTest {
   private static final String BRANCH = "work";
   private static final AtomicInteger TABLES = new AtomicInteger();
 
-  private static TestCluster cluster;
-  private static Postgres postgres;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+  @AutoClose private static final Postgres postgres = Postgres.start();
 
   @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(2, 1);
-    postgres = Postgres.start();
+  static void start() {
     cluster.ok("branch", "create", BRANCH);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-    postgres.close();
   }
 
   /**

@@ -53,20 +53,9 @@ public final class MemoryNetwork implements AutoCloseable {
   }
 
   private final class Endpoint extends ServingTransport {
-    private final Peer peer;
 
     Endpoint(Peer peer) {
-      this.peer = peer;
-    }
-
-    @Override
-    public NodeKind kind() {
-      return peer.kind();
-    }
-
-    @Override
-    public NodeId self() {
-      return peer.id();
+      super(peer);
     }
 
     @Override

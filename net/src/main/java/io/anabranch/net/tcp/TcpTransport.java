@@ -9,7 +9,6 @@ import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
-import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Topology;
@@ -53,6 +52,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
       Topology topology,
       Scheduler scheduler,
       boolean encryptLoopback) {
+    super(credentials.identity().peer());
     int cores = Runtime.getRuntime().availableProcessors();
     long layout =
         Hashing.farmHashFingerprint64()
@@ -104,16 +104,6 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
    */
   public void keepConnected(NodeId to, Lane lane) {
     link(to, lane).keepConnected();
-  }
-
-  @Override
-  public NodeKind kind() {
-    return endpoint.credentials().identity().peer().kind();
-  }
-
-  @Override
-  public NodeId self() {
-    return endpoint.credentials().identity().peer().id();
   }
 
   @Override

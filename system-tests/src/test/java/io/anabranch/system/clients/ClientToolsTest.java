@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Files;
@@ -22,8 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.configuration.FluentConfiguration;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,19 +30,8 @@ import org.postgresql.PGConnection;
 
 /** Uses a cluster through the real psql, pgbench, JDBC driver, node-postgres and Flyway. */
 class ClientToolsTest {
-  private static TestCluster cluster;
-  private static URI production;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(3, 1);
-    production = cluster.url(TestCluster.PRODUCTION);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
+  private static final URI production = cluster.url(TestCluster.PRODUCTION);
 
   @Test
   void psqlListsDatabasesAndCopiesFiles(@TempDir Path folder) throws Exception {

@@ -5,29 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.Failpoint;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Faults between the two steps of a transaction that creates a table and inserts into it. */
 class FirstRowsTest {
   private static final String PRODUCTION = TestCluster.PRODUCTION;
 
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(1, 3);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 3);
 
   @Test
   void rowsOutliveTheirShardsLeader() throws Exception {

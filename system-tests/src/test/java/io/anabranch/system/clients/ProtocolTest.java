@@ -14,8 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Sends exact messages, whole and damaged. */
@@ -27,19 +26,8 @@ class ProtocolTest {
     "CREATE TABLE p (k int PRIMARY KEY, v text)",
     "INSERT INTO p SELECT g, 'v' FROM generate_series(1, 5) g"
   };
-  private static TestCluster cluster;
-  private static URI production;
-
-  @BeforeAll
-  static void start() throws Exception {
-    cluster = TestCluster.start(2, 1);
-    production = cluster.url(TestCluster.PRODUCTION);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+  private static final URI production = cluster.url(TestCluster.PRODUCTION);
 
   @Test
   void answersAsPostgresDoes() throws Exception {

@@ -3,13 +3,11 @@ package io.anabranch.system.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
@@ -20,17 +18,7 @@ import org.postgresql.PGStatement;
  */
 class SessionsAcrossSwapsTest {
   private static final String PRODUCTION = TestCluster.PRODUCTION;
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(2, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   @Test
   void preparedStatementsKeepTheTypesThatWereDescribed() throws Exception {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -18,28 +17,15 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the same statements on a sharded cluster and on PostgreSQL, and wants the same answers. */
 class StatementsMatchPostgresTest {
-  private static TestCluster cluster;
-  private static Postgres postgres;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(3, 1);
-    postgres = Postgres.start();
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-    postgres.close();
-  }
+  @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
+  @AutoClose private static final Postgres postgres = Postgres.start();
 
   @ParameterizedTest
   @ValueSource(strings = {"queries", "keys", "writes", "transactions", "copy", "catalogs"})

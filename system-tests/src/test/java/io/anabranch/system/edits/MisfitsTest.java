@@ -3,14 +3,12 @@ package io.anabranch.system.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,23 +20,13 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class MisfitsTest {
   private static final AtomicInteger NAMES = new AtomicInteger();
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   /** The name of the test's table, and of its branch. */
   private final String name = "m" + NAMES.incrementAndGet();
 
   private Session production;
   private Session branch;
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(2, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
 
   @BeforeEach
   void createBranch() throws SQLException {

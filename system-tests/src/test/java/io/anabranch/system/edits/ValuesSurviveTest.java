@@ -3,13 +3,11 @@ package io.anabranch.system.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -19,22 +17,12 @@ import org.junit.jupiter.api.Test;
 class ValuesSurviveTest {
   private static final AtomicInteger NAMES = new AtomicInteger();
   private static final String PRODUCTION = TestCluster.PRODUCTION;
-  private static TestCluster cluster;
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   /** The name of the test's table, and of its branch. */
   private final String name = "v" + NAMES.incrementAndGet();
 
   private final String other = name + "_other";
-
-  @BeforeAll
-  static void start() throws IOException {
-    cluster = TestCluster.start(2, 1);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
-  }
 
   @Test
   void copiedAndReplayedRowsKeepTimesTextAndLargeValues() throws SQLException {

@@ -1,7 +1,5 @@
 package io.anabranch.system.shard;
 
-import java.util.Set;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -160,39 +159,40 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
-void aLeaderWhoseLoopIsStuckIsReplaced() {
-var stuck = new AtomicBoolean();
-var thawed = new CompletableFuture<Void>();
-Failpoints.listen(name -> {
-if (name.equals("cut.held") && !stuck.getAndSet(true)) {
-thawed.join();
-}
-});
-NodeId old = shards.leader(0);
-try {
-shards.catalog.call(0, new CutRequests.Hold(1));
-shards.until(stuck::get);
+  void aLeaderWhoseLoopIsStuckIsReplaced() {
+    var stuck = new AtomicBoolean();
+    var thawed = new CompletableFuture<Void>();
+    Failpoints.listen(name -> {
+      if (name.equals("cut.held") && !stuck.getAndSet(true)) {
+        thawed.join();
+      }
+    });
+    NodeId old = shards.leader(0);
+    try {
+      shards.catalog.call(0, new CutRequests.Hold(1));
+      shards.until(stuck::get);
 
-assertThat(t.set(0, 1, "v", "v + 1").rows(session)).containsExactly("11");
-assertThat(shards.leader(0)).isNotEqualTo(old);
-} finally {
-thawed.complete(null);
-}
-}
+      assertThat(t.set(0, 1, "v", "v + 1").rows(session)).containsExactly("11");
+      assertThat(shards.leader(0)).isNotEqualTo(old);
+    } finally {
+      thawed.complete(null);
+    }
+  }
 
-@Test
-void aCommitGoesRoundACutLinkBetweenTwoLeaders() {
-Set<NodeId> leaders = Set.of(shards.leader(0), shards.leader(1));
-shards.lose((from, to) -> leaders.contains(from) && leaders.contains(to));
-Transaction transaction = session.begin();
-t.set(0, 1, "v", "0").count(transaction);
-t.set(1, 1, "v", "0").count(transaction);
-transaction.commit();
+  @Test
+  void aCommitGoesRoundACutLinkBetweenTwoLeaders() {
+    Set<NodeId> leaders = Set.of(shards.leader(0), shards.leader(1));
+    shards.lose((from, to) -> leaders.contains(from) && leaders.contains(to));
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "0").count(transaction);
+    t.set(1, 1, "v", "0").count(transaction);
+    transaction.commit();
 
-assertThat(session.lastCommit()).containsOnlyKeys(0, 1);
-}
+    assertThat(session.lastCommit()).containsOnlyKeys(0, 1);
+  }
 
-@Test void aDeadlockAcrossShardsFailsExactlyOne() {
+  @Test
+  void aDeadlockAcrossShardsFailsExactlyOne() {
     Transaction first = shards.session().begin();
     Transaction second = shards.session().begin();
     t.set(0, 1, "v", "1").count(first);

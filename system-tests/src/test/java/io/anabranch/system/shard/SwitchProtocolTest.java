@@ -3,17 +3,22 @@ package io.anabranch.system.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -306,6 +311,62 @@ class SwitchProtocolTest extends ShardsTest {
             .flatMap(part -> part)
             .toList();
     assertThat(shards.table("t").scan(0).rows(session)).isEqualTo(expected);
+  }
+
+  @Test
+  void aBuildEndsAlthoughInsertsKeepExtendingTheTable() {
+    var rows = new AtomicInteger(2);
+    var stop = new AtomicBoolean();
+    CompletableFuture<?> loader =
+        shards.spawn(() -> {
+          Session own = shards.session();
+          while (!stop.get()) {
+            var batch = rows(rows.get() + 1, rows.get() + 100);
+            planned(table -> table.insertAll(0, batch).count(own));
+            rows.addAndGet(batch.size());
+          }
+          return rows;
+        });
+    shards.until(() -> rows.get() > 20_000);
+    int atStart = rows.get();
+    shards.alter("CREATE INDEX ON t (v)");
+    int atSwap = rows.get();
+    stop.set(true);
+    loader.join();
+
+    assertThat(atSwap).isGreaterThan(atStart);
+    assertThat(shards.table("t").scan(0).rows(session).size()).isEqualTo(rows.get());
+  }
+
+  @Test
+  void aDroppedTableLeavesTheDiskAfterTheSwapAndNotInIt() {
+    shards.alter("CREATE TABLE old (k bigint, id bigint, v integer, PRIMARY KEY (k, id))");
+    shards.table("old").insertAll(0, rows(1, 50_000)).count(session);
+    // The change log keeps the inserts, so most of the bytes must come from elsewhere.
+    shards.alter(
+        "ALTER TABLE old ADD a uuid DEFAULT gen_random_uuid(), ADD b uuid DEFAULT gen_random_uuid(); CREATE INDEX ON old (a); CREATE INDEX ON old (b)");
+    long full = storedBytes();
+    TestTable.Statement scan = shards.table("old").scan(0);
+    Result reading = session.execute(scan.plan(), scan.shards());
+
+    shards.alter("DROP TABLE old");
+
+    assertThat(shards.table("t").set(0, 1, "v", "11").count(shards.session())).isOne();
+    assertThat(storedBytes()).as("the leader's third").isGreaterThan(full / 4);
+    assertThat(TestTable.text(reading).size()).isEqualTo(50_000);
+
+    shards.until(() -> storedBytes() < full / 4);
+  }
+
+  private static List<List<Object>> rows(int firstId, int lastId) {
+    return IntStream.rangeClosed(firstId, lastId).mapToObj(id -> List.<Object>of(id, id)).toList();
+  }
+
+  private long storedBytes() {
+    return Streams.stream(Files.fileTraverser().breadthFirst(folder.toFile()))
+        .filter(file -> file.getName().contains(".sst"))
+        .mapToLong(File::length)
+        .sum();
   }
 
   /** Does as a gateway does: plans on the cached schema, and again if that was stale. */

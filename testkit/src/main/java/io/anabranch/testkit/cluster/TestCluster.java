@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /**
  * A cluster of real processes, driven as a user would drive it: by the command line and by SQL.
  * Closing it kills the nodes, deletes their data, and keeps their logs under {@code
- * target/cluster-logs}.
+ * target/cluster-logs}. A test class shares one in a static field marked {@code @AutoClose}.
  */
 public final class TestCluster implements AutoCloseable {
   public static final String PRODUCTION = "production";
@@ -41,8 +41,13 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Starts a cluster with more options for {@code up}, such as {@code --log-retention 1MB}. */
-  public static TestCluster start(int shards, int replicas, String... options) throws IOException {
-    var cluster = new TestCluster();
+  public static TestCluster start(int shards, int replicas, String... options) {
+    TestCluster cluster;
+    try {
+      cluster = new TestCluster();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     var up =
         Stream.of(
             "up",
