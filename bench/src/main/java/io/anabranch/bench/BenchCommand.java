@@ -1,6 +1,5 @@
 package io.anabranch.bench;
 
-
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.anabranch.api.ApiClient;
