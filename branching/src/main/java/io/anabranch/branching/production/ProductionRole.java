@@ -1,7 +1,6 @@
 package io.anabranch.branching.production;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.support.Handlers;
@@ -16,18 +15,12 @@ import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of production: its tables, and the change log that its mirror reads. */
 public final class ProductionRole implements ShardRole {
-  private static final Duration TRIM_EVERY = Duration.ofSeconds(1);
-
-  /** The role's one command of its own, so that every replica keeps the same log. */
-  record Trim(long through) {}
-
   private final ShardHost host;
   private final LogRetention retention;
   private final Waiters waiters;
@@ -37,14 +30,14 @@ public final class ProductionRole implements ShardRole {
   private @Nullable ProductionData data;
 
   /** Set while this replica leads. */
-  private Loop.@Nullable Timer trimming;
+  private @Nullable LogTrimmer trimmer;
 
   public ProductionRole(ShardHost host, Transport transport, LogRetention retention) {
     this.host = host;
     this.retention = retention;
     waiters = new Waiters(host.loop());
     handlers = new Handlers(host, transport);
-    new LogServer(host, this::data, waiters, () -> trimming != null).register(handlers);
+    new LogServer(host, this::data, waiters, () -> trimmer != null).register(handlers);
     checkpoints = new CheckpointServer(host, transport, this::data, waiters, handlers);
     pins = new PinServer(host, this::data, handlers);
   }
@@ -107,7 +100,7 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public void apply(Batch batch, Bytes command) {
-    batch.trimLog(Wire.decode(Trim.class, command).through());
+    batch.trimLog(Wire.decode(LogTrimmer.Trim.class, command).through());
   }
 
   @Override
@@ -117,25 +110,15 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public void startLeading() {
-    trimming = host.loop().schedule(TRIM_EVERY, this::trim);
-  }
-
-  private void trim() {
-    long through =
-        host.store()
-            .trimPoint(
-                retention.bytes(), host.scheduler().epochMillis() - retention.age().toMillis());
-    if (through >= host.store().logExtent().first()) {
-      host.propose(Wire.encode(Trim.class, new Trim(through)));
-    }
-    startLeading();
+    trimmer = new LogTrimmer(host, retention);
+    trimmer.start();
   }
 
   @Override
   public void stopLeading() {
-    if (trimming != null) {
-      trimming.cancel();
-      trimming = null;
+    if (trimmer != null) {
+      trimmer.stop();
+      trimmer = null;
     }
   }
 

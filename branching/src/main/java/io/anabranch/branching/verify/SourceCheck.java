@@ -10,6 +10,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.store.TreeReader;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
@@ -49,10 +50,12 @@ record SourceCheck(
       Table table,
       TreeReader mirror,
       BiConsumer<KeyRange, Optional<NavigableMap<Bytes, Bytes>>> visitor) {
-    Bytes from = Bytes.EMPTY;
-    while (from != null) {
-      FeedRequests.Run run =
-          production.ask(new FeedRequests.ReadPinned(pinned.id(), table.id(), from, false));
+    CompletableFuture<FeedRequests.Run> next = digestFrom(table, Bytes.EMPTY);
+    while (next != null) {
+      FeedRequests.Run run = scanner.scheduler().await(next);
+      Bytes from = run.range().from();
+      Bytes to = run.range().to();
+      next = to == null ? null : digestFrom(table, to);
       AtomicLong digest = new AtomicLong();
       findings.checked(
           scanner.each(mirror.scan(run.range(), false), row -> digest.addAndGet(Digests.of(row))));
@@ -64,7 +67,12 @@ record SourceCheck(
                   production
                       .ask(new FeedRequests.ReadPinned(pinned.id(), table.id(), from, true))
                       .rows()));
-      from = run.range().to();
     }
+  }
+
+  /** Production reads its next run while this replica reads the last. */
+  private CompletableFuture<FeedRequests.Run> digestFrom(Table table, Bytes from) {
+    var read = new FeedRequests.ReadPinned(pinned.id(), table.id(), from, false);
+    return scanner.scheduler().spawn("verify-ahead", () -> production.ask(read));
   }
 }

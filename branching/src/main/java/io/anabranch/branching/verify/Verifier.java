@@ -132,17 +132,26 @@ public final class Verifier {
   private Done verify(Scene scene, Findings findings) {
     Scanner scanner = new Scanner(host.scheduler());
     try (Snapshot snapshot = scene.snapshot()) {
+      CompletableFuture<Done> source =
+          host.scheduler()
+              .spawn(
+                  "verify-source",
+                  () -> {
+                    againstProduction(
+                        scene, new SourceCheck(production, scene.pinned(), scanner, findings));
+                    return Done.DONE;
+                  })
+              .whenComplete((_, _) -> production.tell(new FeedRequests.Unpin(scene.pinned().id())));
       try {
-        againstProduction(scene, new SourceCheck(production, scene.pinned(), scanner, findings));
-      } finally {
-        production.tell(new FeedRequests.Unpin(scene.pinned().id()));
-      }
-      for (Table table : scene.branch().schema().tables()) {
-        BaseTable base = scene.branch().base().tables().get(table.id());
-        if (base != null) {
-          new DerivationCheck(table, base, scene.branch().baseTrees(snapshot), scanner, findings)
-              .run();
+        for (Table table : scene.branch().schema().tables()) {
+          BaseTable base = scene.branch().base().tables().get(table.id());
+          if (base != null) {
+            new DerivationCheck(table, base, scene.branch().baseTrees(snapshot), scanner, findings)
+                .run();
+          }
         }
+      } finally {
+        host.scheduler().await(source);
       }
     }
     return Done.DONE;
