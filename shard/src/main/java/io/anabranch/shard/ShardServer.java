@@ -12,11 +12,13 @@ import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.leader.LeaderEndpoints;
 import io.anabranch.shard.leader.PeerRequests;
 import io.anabranch.shard.leader.PeerRequests.Possession;
+import io.anabranch.shard.leader.Term;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.store.Storage;
 import io.anabranch.store.TreeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +27,8 @@ import java.util.function.Function;
 
 /** One replica of one shard, in either cluster: a Raft group over a store, with a role. */
 public final class ShardServer implements AutoCloseable {
+  private static final Duration QUERY_PATIENCE = Duration.ofSeconds(10);
+
   private final Replica replica;
   private final List<Transport.Registration> registrations = new ArrayList<>();
 
@@ -78,10 +82,11 @@ public final class ShardServer implements AutoCloseable {
     return replica.raft();
   }
 
-  /** Hands over if leading, and stops. Blocks. */
+  /** Hands over if leading, gives running queries some seconds, and stops. Blocks. */
   @Override
   public void close() {
     replica.raft().close();
+    letQueriesFinish();
     registrations.forEach(Transport.Registration::close);
     replica
         .scheduler()
@@ -95,6 +100,17 @@ public final class ShardServer implements AutoCloseable {
                 replica.loop()));
     replica.loop().close();
     replica.store().close();
+  }
+
+  /** No other replica has their snapshots. */
+  private void letQueriesFinish() {
+    Scheduler scheduler = replica.scheduler();
+    long deadline = scheduler.nanos() + QUERY_PATIENCE.toNanos();
+    while (scheduler.await(
+            CompletableFuture.supplyAsync(replica.cursors()::anyOpen, replica.loop()))
+        && scheduler.nanos() - deadline < 0) {
+      scheduler.sleep(Term.TICK);
+    }
   }
 
   private void serveAsReplica(Transport transport, Set<NodeKind> peers) {

@@ -105,6 +105,10 @@ public final class Cursors {
     return Done.DONE;
   }
 
+  public boolean anyOpen() {
+    return !cursors.isEmpty();
+  }
+
   public void closeAll() {
     cursors.values().forEach(cursor -> cursor.scan.close());
     cursors.clear();

@@ -293,6 +293,25 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aScanFinishesOnANodeThatIsStopping() {
+    t.insertAll(0, IntStream.rangeClosed(3, 50_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
+        .count(session);
+    TestTable.Statement scan = t.scan(0);
+    Result result = session.execute(scan.plan(), scan.shards());
+    NodeId old = shards.leader(0);
+    var stopped =
+        shards.spawn(() -> {
+          shards.stop(old);
+          return old;
+        });
+    shards.until(() -> !shards.leader(0).equals(old));
+    shards.scheduler.sleep(Duration.ofSeconds(1));
+
+    assertThat(TestTable.text(result).size()).isEqualTo(50_000);
+    stopped.join();
+  }
+
+  @Test
   void aReplicaThatFellOffTheLogCatchesUpFromASnapshot() {
     NodeId leader = shards.leader(0);
     List<NodeId> followers =
