@@ -60,6 +60,8 @@ public final class Main {
     Thread.ofPlatform().daemon().start(ClusterFile::warmUp);
     Thread.ofPlatform().daemon().start(() -> Json.readRequest(Problem.class, "{}"));
     System.setProperty("picocli.converters.excludes", "java.sql.*,java.time.*");
+    // Or picocli would open every jar in search of Groovy.
+    System.setProperty("picocli.disable.closures", "true");
   }
 
   static int run(String... arguments) {
@@ -76,7 +78,9 @@ public final class Main {
     List<String> words = words(arguments);
     String name = words.isEmpty() ? "" : words.getFirst();
     String action = words.size() < 2 ? "" : words.get(1);
-    boolean known = COMMANDS.stream().anyMatch(entry -> entry.name.equals(name));
+    boolean known =
+        List.of(arguments).equals(List.of("--version"))
+            || COMMANDS.stream().anyMatch(entry -> entry.name.equals(name));
     COMMANDS.stream()
         .filter(entry -> !known || entry.name.equals(name))
         .forEach(entry ->
