@@ -16,10 +16,14 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a branch's table: its own rows over production's. */
+/**
+ * Reads a branch's table: its own rows over production's. It lasts for one task of the loop, or one
+ * snapshot.
+ */
 final class OverlaidReader implements TableReader {
   private final PlacedReader own;
-  private final TreeReader ownRows;
+  private final boolean hasOwnRows;
+  private final boolean hidesRows;
   private final TreeReader hidden;
   private final @Nullable Set<Bytes> rekeyed;
   private final BaseTable base;
@@ -41,8 +45,9 @@ final class OverlaidReader implements TableReader {
       @Nullable Set<Bytes> rekeyed) {
     this.rekeyed = rekeyed;
     own = PlacedReader.of(overlay.rows(), table, store);
-    ownRows = store.tree(overlay.rows().placement(table).rows(), null);
+    hasOwnRows = store.tree(overlay.rows().placement(table).rows(), null).count() > 0;
     hidden = store.tree(overlay.hidden(table), null);
+    hidesRows = hidden.count() > 0;
     this.base = base;
     this.trees = trees;
     baseRows = base.reader(overlay.rows().schema().table(table), trees);
@@ -59,7 +64,7 @@ final class OverlaidReader implements TableReader {
 
   @Override
   public @Nullable Bytes get(Bytes key) {
-    Bytes row = ownRows.count() == 0 ? null : own.get(key);
+    Bytes row = hasOwnRows ? own.get(key) : null;
     return row != null ? row : productionRow(key);
   }
 
@@ -71,18 +76,18 @@ final class OverlaidReader implements TableReader {
   @Override
   public RowCursor scan(KeyRange range, boolean reverse) {
     RowCursor rows = baseRows.scan(range, reverse);
-    if (hidden.count() > 0 && keepsKey && rekeyed == null) {
+    if (hidesRows && keepsKey && rekeyed == null) {
       JoinedCursor joined = new JoinedCursor(hidden.scan(range, reverse), rows, reverse);
       rows = new MappedCursor(joined, _ -> joined.left() == null ? joined.right() : null);
-    } else if (hidden.count() > 0) {
+    } else if (hidesRows) {
       rows = new MappedCursor(rows, row -> isHidden(row.key()) ? null : row.value());
     }
-    return ownRows.count() == 0 ? rows : new JoinedCursor(own.scan(range, reverse), rows, reverse);
+    return hasOwnRows ? new JoinedCursor(own.scan(range, reverse), rows, reverse) : rows;
   }
 
   @Override
   public RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse) {
-    if (ownRows.count() == 0) {
+    if (!hasOwnRows) {
       return baseRows.scanIndex(index, range, reverse, key -> !isHidden(key));
     }
     return new JoinedCursor(
@@ -94,11 +99,11 @@ final class OverlaidReader implements TableReader {
   boolean hidesSource(Bytes sourceKey) {
     return rekeyed != null
         ? rekeyed.contains(sourceKey)
-        : hidden.count() > 0 && hidden.get(sourceKey) != null;
+        : hidesRows && hidden.get(sourceKey) != null;
   }
 
   private boolean isHidden(Bytes key) {
-    if (hidden.count() == 0) {
+    if (!hidesRows) {
       return false;
     }
     List<Bytes> sources = keepsKey ? List.of(key) : base.sourceKeys(key, trees);
