@@ -134,22 +134,28 @@ final class Wide {
   }
 
   private void reads(String where, Database database) {
-    time(
+    timeQuery(
         "by key, " + where,
-        READS,
-        () -> query(database, "SELECT * FROM charges WHERE account_id = ? AND charge_id = 7"));
+        database,
+        "SELECT * FROM charges WHERE account_id = ? AND charge_id = 7");
     String indexed =
         database.number("SELECT count(*) FROM pg_indexes WHERE indexname = 'charges_by_status'") > 0
             ? "status = 'overdue'"
             : "invoice_id = ? * 1000 + 3";
-    time(
+    timeQuery(
         "by index, " + where,
-        READS,
-        () -> query(database, "SELECT * FROM charges WHERE account_id = ? AND " + indexed));
+        database,
+        "SELECT * FROM charges WHERE account_id = ? AND " + indexed);
     time(
         "scan, " + where,
         charges.rows(),
         () -> database.number("SELECT sum(amount_cents) FROM charges WHERE currency <> 'GBP'"));
+  }
+
+  /** Times the second of two rounds, since the first mostly measures the servers' compilers. */
+  private void timeQuery(String step, Database database, String sql) {
+    query(database, sql);
+    time(step, READS, () -> query(database, sql));
   }
 
   /** Runs a query for random accounts, which every parameter is given. */

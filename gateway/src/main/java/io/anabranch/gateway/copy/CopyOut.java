@@ -29,6 +29,9 @@ public final class CopyOut {
   private final byte[] nullMarker;
   private final boolean[] alwaysQuoted;
 
+  /** For each byte, what follows the backslash that text format writes for it, or 0. */
+  private final byte[] escapes = new byte[256];
+
   public CopyOut(
       Copy.Options options, List<ResultColumn> columns, ZoneId zone, MessageWriter output) {
     this.options = options;
@@ -36,6 +39,11 @@ public final class CopyOut {
     this.zone = zone;
     this.output = output;
     this.nullMarker = Bytes.utf8(options.nullText()).array();
+    escapes['\\'] = '\\';
+    escapes[options.delimiter() & 0xFF] = (byte) options.delimiter();
+    for (int i = 0; i < ESCAPED.length(); i++) {
+      escapes[ESCAPED.charAt(i)] = (byte) ESCAPE_LETTERS.charAt(i);
+    }
     this.alwaysQuoted = new boolean[columns.size()];
     CopyColumns.requireAmong(
         columns.stream().map(ResultColumn::name).toList(), options.forceQuote(), "FORCE_QUOTE");
@@ -127,13 +135,9 @@ public final class CopyOut {
   private void writeEscaped(byte[] text) {
     int plainFrom = 0;
     for (int i = 0; i < text.length; i++) {
-      byte next = text[i];
-      int control = next >= 0 && next < ' ' ? ESCAPED.indexOf(next) : -1;
-      if (control >= 0 || next == '\\' || next == options.delimiter()) {
-        output
-            .bytes(text, plainFrom, i)
-            .int8('\\')
-            .int8(control >= 0 ? ESCAPE_LETTERS.charAt(control) : next);
+      byte escape = escapes[Byte.toUnsignedInt(text[i])];
+      if (escape != 0) {
+        output.bytes(text, plainFrom, i).int8('\\').int8(escape);
         plainFrom = i + 1;
       }
     }

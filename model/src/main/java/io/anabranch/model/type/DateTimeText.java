@@ -225,7 +225,12 @@ final class DateTimeText {
   }
 
   private static StringBuilder pad(StringBuilder out, long number, int width) {
-    String digits = Long.toString(number);
-    return out.repeat('0', Math.max(0, width - digits.length())).append(digits);
+    long limit = 10;
+    for (int digits = 1; digits < width; digits++, limit *= 10) {
+      if (number < limit) {
+        out.append('0');
+      }
+    }
+    return out.append(number);
   }
 }
