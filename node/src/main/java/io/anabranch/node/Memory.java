@@ -5,8 +5,21 @@ import io.anabranch.api.config.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Splits a node's memory between the Java heap, storage and the rest, and picks its collector. */
+/** Splits a node's memory between the Java heap, storage and the rest, and sets up its JVM. */
 public final class Memory {
+  /** Keeps the just-in-time compiler out of the way of writes. */
+  private static final List<String> QUIET_COMPILER =
+      List.of(
+          // Code that assumes an unseen branch is never taken is thrown away when a seed or a merge
+          // first takes it, and writes then run in the interpreter.
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          // At equal priority it takes half of a small node for as long as the code is cold.
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:CompilerThreadPriority=10",
+          // That policy would otherwise put the collector ahead of writes, in a process of root's.
+          "-XX:JavaPriority9_To_OSPriority=0");
+
   private Memory() {}
 
   /** Returns what RocksDB's caches and write buffers, and the builder's sorts, may take. */
@@ -36,6 +49,9 @@ public final class Memory {
                 "-XX:+UseZGC",
                 "-Xms" + Math.min(softHeap, 128) + "m",
                 "-XX:SoftMaxHeapSize=" + softHeap + "m"));
+    if (node.role() != NodeRole.CATALOG) {
+      options.addAll(QUIET_COMPILER);
+    }
     return options;
   }
 }
