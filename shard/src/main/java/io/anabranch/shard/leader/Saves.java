@@ -1,6 +1,7 @@
 package io.anabranch.shard.leader;
 
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.sql.Reply;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.SavedTransaction;
@@ -61,7 +62,14 @@ final class Saves {
     }
   }
 
-  void erase(ShardTransaction transaction) {
+  /** Erases the copy of a transaction that has ended, and empties that of one that is doomed. */
+  void freed(ShardTransaction transaction) {
+    if (transaction.copy != null) {
+      save(transaction);
+    }
+  }
+
+  private void erase(ShardTransaction transaction) {
     if (transaction.copy != null) {
       transaction.copy = null;
       lastChange = term.propose(new ShardCommand.Save(transaction.id, null));
@@ -73,6 +81,7 @@ final class Saves {
     transaction.copy = copyOf(transaction, saved);
     transaction.step = saved.step();
     transaction.restored = true;
+    transaction.doom = saved.doom() == null ? null : saved.doom().error();
     transaction.lineage.inherit(saved.stepsByToken());
     transaction.tables.addAll(saved.tables());
     saved.locks().forEach(held -> locks.acquire(transaction, held.key(), held.step()));
@@ -89,7 +98,7 @@ final class Saves {
     Database database = term.shard().role().database(transaction.database);
     List<HeldLock> locks = transaction.locks.stream().filter(held -> held.step() <= step).toList();
     if (database == null
-        || locks.isEmpty()
+        || (locks.isEmpty() && transaction.doom == null)
         || !transaction.isSavable()
         || isTooLarge(transaction)) {
       erase(transaction);
@@ -104,7 +113,8 @@ final class Saves {
             List.copyOf(transaction.tables),
             locks,
             transaction.writes.savedThrough(step),
-            transaction.missedSwaps.stream().map(Translation::change).toList());
+            transaction.missedSwaps.stream().map(Translation::change).toList(),
+            transaction.doom == null ? null : Reply.Failed.of(transaction.doom));
     transaction.copy = copyOf(transaction, saved);
     transaction.changed = false;
     lastChange = term.propose(new ShardCommand.Save(transaction.id, saved));

@@ -107,8 +107,7 @@ final class ShardTransaction {
   boolean isSavable() {
     return !autocommit
         && (stage == Stage.OPEN || stage == Stage.COMMITTING)
-        && translating == null
-        && !locks.isEmpty();
+        && (doom != null || (translating == null && !locks.isEmpty()));
   }
 
   void requireAlive() {

@@ -338,13 +338,14 @@ final class Transactions {
   }
 
   private void free(ShardTransaction transaction) {
-    saves.erase(transaction);
+
     locks.stopWaiting(transaction);
     locks.releaseLatest(transaction, 0);
     transaction.writes.clear();
     transaction.tables.clear();
     transaction.missedSwaps.clear();
     transaction.memory.close();
+    saves.freed(transaction);
   }
 
   private ShardTransaction add(TransactionId id, DatabaseId database, boolean autocommit) {

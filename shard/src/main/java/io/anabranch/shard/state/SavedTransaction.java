@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Reply;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param schemaVersion the schema that its writes are in, once they pass through the missed swaps
  * @param stepsByToken for each token that its gateway may hold, the last step that this state has
  *     in common with the state that the token named
+ * @param doom why it can no longer commit, if it is kept only to say so
  */
 public record SavedTransaction(
     DatabaseId database,
@@ -23,7 +25,8 @@ public record SavedTransaction(
     List<TableId> tables,
     List<HeldLock> locks,
     List<Write> writes,
-    List<SchemaChange> missedSwaps) {
+    List<SchemaChange> missedSwaps,
+    Reply.@Nullable Failed doom) {
   /** One version of a row, or its deletion. The row that it replaces is read again. */
   public record Write(int step, TableId table, Bytes key, @Nullable Bytes row) {}
 

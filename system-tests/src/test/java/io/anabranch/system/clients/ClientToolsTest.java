@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.math.BigDecimal;
 import java.net.URI;
@@ -300,6 +301,21 @@ class ClientToolsTest {
   }
 
   @Test
+  void anIdleSessionKeepsItsAdvisoryLockThroughACrash() throws Exception {
+    try (Connection holder = cluster.connect(TestCluster.PRODUCTION);
+        Connection other = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(holder, "SELECT pg_advisory_lock(66)");
+      Thread.sleep(Duration.ofSeconds(2));
+      cluster.kill(cluster.leader(TestCluster.PRODUCTION, 0));
+      cluster.up();
+
+      assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(66)")).containsExactly("f");
+      assertThat(Sql.query(holder, "SELECT pg_advisory_unlock(66)")).containsExactly("t");
+      assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(66)")).containsExactly("t");
+    }
+  }
+
+  @Test
   void aSessionThatLosesItsAdvisoryLockIsEnded() throws Exception {
     try (Connection holder = cluster.connect(TestCluster.PRODUCTION);
         Connection other = cluster.connect(TestCluster.PRODUCTION)) {
@@ -308,9 +324,20 @@ class ClientToolsTest {
       Sql.execute(holder, "INSERT INTO guarded VALUES (1)");
       assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(6)")).containsExactly("f");
 
-      cluster.kill(cluster.leader(TestCluster.PRODUCTION, 0));
-      cluster.up();
-      assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(6)")).containsExactly("t");
+      // A shard frees the locks of a gateway that has been silent for five seconds.
+      NodeStatus gateway =
+          cluster.nodes().stream()
+              .filter(node -> node.id().equals("production-gateway"))
+              .findFirst()
+              .orElseThrow();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            cluster.pause(gateway);
+            Thread.sleep(Duration.ofSeconds(7));
+            cluster.resume(gateway);
+            return Sql.query(other, "SELECT pg_try_advisory_lock(6)").equals(List.of("t"));
+          });
       Sql.assertFails(
           "08006",
           "advisory locks were lost",

@@ -1,6 +1,7 @@
 package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
@@ -97,6 +98,17 @@ class SavedTransactionsTest extends ShardsTest {
 
     assertThat(shards.table("t").get(0, 3).rows(session)).containsExactly("3|30|60|7");
     assertThat(shards.table("t").get(1, 1).rows(session)).containsExactly("1|11|22|7");
+  }
+
+  @Test
+  void theNextLeaderSaysWhyASwapFailedATransaction() {
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "11").count(transaction);
+    shards.alter("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v)");
+    shards.changeLeader(0);
+
+    assertThatThrownBy(transaction::commit).hasMessageContaining("concurrent schema change");
+    assertThat(shards.table("t").scan(0).rows(session)).containsExactly("1|10", "2|20");
   }
 
   @Test
