@@ -33,6 +33,13 @@ the other values.
 The shard is a jump consistent hash of the shard key's bytes. Shards cannot be added today; with this hash adding one
 would move only the rows that it receives.
 
+## A new nullable column still copies the table
+
+Merging one rebuilds every row, only to append a zero byte. If rows left off their trailing NULLs, the bytes would stay the same.
+That part is small, but it is not enough. The merge shares a tree only when its layout is unchanged, and a branch that began
+before the merge would go on reading the shared tree with the old layout, and meet longer rows. Each such branch, and each tree
+derived for it, would need a new definition at the swap. We left it: a mistake there gives wrong rows, and the copy costs only time.
+
 ## How it is tested
 
 `EncodingsTest` draws values near the edges of each encoding and checks that keys sort as `Values.compare` does, that
