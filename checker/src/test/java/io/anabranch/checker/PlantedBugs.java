@@ -136,6 +136,7 @@ final class PlantedBugs {
               () -> events.add(new Event.PrimaryKey(0, List.of("account", "region")));
           case LEADER_LOSS_IS_BRIEF -> () -> stall("kill production leader", 1000);
           case RESTART_IS_BRIEF -> () -> stall("restart production leader", 100);
+          case RESTART_GIVES_NO_ERROR -> this::failInRestart;
           case OVERLOAD_REFUSED_CLEARLY ->
               () ->
                   events.add(
@@ -157,6 +158,22 @@ final class PlantedBugs {
     var span = new Span(end.span().end(), end.span().end() + millis * 1000L);
     events.add(new Event.Fault(fault, "production-1", span, true));
     changeWrite(write -> with(write, span, write.outcome(), null, write.positions()));
+  }
+
+  private void failInRestart() {
+    events.add(new Event.Fault("restart production leader", "production-1", end.span(), true));
+    Write transfer = lastWrite(write -> write.legs().size() > 1);
+    events.add(
+        new Write(
+            0,
+            0,
+            end.span(),
+            end.span(),
+            transfer.legs(),
+            Outcome.FAILED,
+            new Failure("40001", "planted"),
+            List.of(),
+            Map.of()));
   }
 
   private void readStale() {

@@ -20,8 +20,7 @@ final class AftermathChecks {
       findings.require(clear && answered, Rule.OVERLOAD_REFUSED_CLEARLY, overload);
     }
     for (var resumed : events.all(Event.Resumed.class)) {
-      findings.require(
-          2 * resumed.keptBytes() > resumed.finishedBytes(), Rule.WORK_RESUMES, resumed);
+      findings.require(2 * resumed.keptBytes() > resumed.madeBytes(), Rule.WORK_RESUMES, resumed);
     }
     for (var returned : events.all(Event.Returned.class)) {
       findings.require(!returned.admitted(), Rule.REPLACED_MACHINE_STAYS_OUT, returned);

@@ -44,9 +44,11 @@ public enum Rule {
   ONLY_ALLOWED_ERRORS,
   /** Outside a transaction, a client sees delay and no error. */
   FAILOVER_GIVES_NO_ERROR,
+  /** A clean restart of a production replica fails no write, even in an open transaction. */
+  RESTART_GIVES_NO_ERROR,
   /** Overload is served slowly or refused as a limit, and past a limit it is refused. */
   OVERLOAD_REFUSED_CLEARLY,
-  /** After a crash late in a long copy, most of the finished files are used and not made again. */
+  /** After a crash late in a long copy, most of what it ends with was made before the crash. */
   WORK_RESUMES,
   REPLACED_MACHINE_STAYS_OUT,
   /** Off loopback, no row can be read from the packets between nodes. */

@@ -27,13 +27,11 @@ final class ServiceChecks {
    */
   private static final Set<String> FAULT_CLASSES = Set.of("08", "40", "53", "55", "57", "58");
 
-  private static final long LEADER_RETURN_MICROS = 15_000_000;
-
   /** The gateway tries for 20 seconds, and may skip a last attempt that would not fit. */
   private static final long RETRY_MILLIS = 19_000;
 
   private final Events events;
-  private final long began;
+
   private final Findings findings;
   private final List<Fault> faults;
   private final Map<Integer, Span> swaps = new HashMap<>();
@@ -42,7 +40,7 @@ final class ServiceChecks {
     this.events = events;
     this.findings = findings;
     faults = events.all(Fault.class);
-    began = events.all(Event.Command.class).getFirst().span().start();
+
     events
         .all(Event.SwapAllowed.class)
         .forEach(swap -> swaps.put(swap.generation(), new Span(swap.time(), Long.MAX_VALUE)));
@@ -64,6 +62,12 @@ final class ServiceChecks {
                 || allowed(
                     Event.PRODUCTION, write.span(), misfit || write.legs().size() > 1, failure),
             Rule.ONLY_ALLOWED_ERRORS,
+            write);
+        findings.require(
+            misfit
+                || !onlyRestarts(write.span())
+                || (failure.sqlState().equals("40001") && duringSwap(write.span())),
+            Rule.RESTART_GIVES_NO_ERROR,
             write);
         findings.require(
             misfit || write.legs().size() > 1 || mayOutlastFailover(write.span(), failure),
@@ -174,18 +178,7 @@ final class ServiceChecks {
     if (duringFault(span, database.equals(Event.PRODUCTION))) {
       return FAULT_CLASSES.stream().anyMatch(failure.sqlState()::startsWith);
     }
-    return inTransaction
-        && failure.sqlState().equals("40001")
-        && (duringSwap(span) || leadersMayReturn(span));
-  }
-
-  /**
-   * A shard goes back to its preferred leader after a start or a fault, which ends its open
-   * transactions.
-   */
-  private boolean leadersMayReturn(Span span) {
-    var since = new Span(span.start() - LEADER_RETURN_MICROS, span.end());
-    return since.start() < began || duringFault(since, true);
+    return inTransaction && failure.sqlState().equals("40001") && duringSwap(span);
   }
 
   /**
@@ -197,6 +190,14 @@ final class ServiceChecks {
         || faults.stream()
             .anyMatch(fault ->
                 fault.span().overlaps(span) && fault.target().matches(".*(gateway|everything).*"));
+  }
+
+  private boolean onlyRestarts(Span span) {
+    List<Fault> met =
+        faults.stream()
+            .filter(fault -> fault.inProduction() && fault.span().overlaps(span))
+            .toList();
+    return !met.isEmpty() && met.stream().allMatch(fault -> fault.kind().matches(PLANNED_RESTART));
   }
 
   private boolean duringSwap(Span span) {

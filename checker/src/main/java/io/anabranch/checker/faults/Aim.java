@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** A failpoint, the side on which it is armed, and the course of a cycle that reaches it. */
 record Aim(String point, Side side, Course course) {
   private static final String BUILD =
-      "build.started build.scanned build.merged build.range-done build.ingested build.loaded build.caught-up build.verified store.sweep";
+      "build.started build.scanned build.merged build.range-done build.ingested build.loaded build.caught-up build.piece-read build.verified store.sweep";
   private static final String SWITCH =
       "switch.begun switch.built switch.ready switch.arming switch.armed switch.deciding switch.decided switch.swapping switch.swapped";
 

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -72,6 +73,11 @@ final class Cluster implements AutoCloseable {
 
   int shards() {
     return lane.shards();
+  }
+
+  /** Returns how long to wait for a failpoint, which is time for several cycles. */
+  Duration aimLimit() {
+    return lane.kind() == Lane.Kind.LARGE ? Patience.LIMIT : Duration.ofSeconds(90);
   }
 
   Network network() {
@@ -239,8 +245,8 @@ final class Cluster implements AutoCloseable {
     command
         .environment()
         .put("ANABRANCH_FAILPOINTS", Files.createDirectories(failpoints(side)).toString());
-    // Nodes restart so often that only the peak is worth the optimizing compiler.
-    String compiler = lane.kind() == Lane.Kind.PEAK ? "" : " -XX:TieredStopAtLevel=1";
+    // Nodes restart so often that the optimizing compiler would take most of the machine.
+    String compiler = lane.kind().needsFastCode() ? "" : " -XX:TieredStopAtLevel=1";
     command.environment().put("ANABRANCH_JAVA_OPTIONS", "-XX:ActiveProcessorCount=4" + compiler);
     return command;
   }

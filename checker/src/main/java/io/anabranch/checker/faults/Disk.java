@@ -89,8 +89,8 @@ final class Disk {
     Programs.run("sync", "-f", data());
   }
 
-  /** A table file, which stays the same when it is linked or moved. */
-  record TableFile(Object identity, FileTime written, long bytes) {}
+  /** A table file, which stays the same when it is linked or moved, or its disk mounted again. */
+  record TableFile(Object inode, FileTime created, long bytes) {}
 
   /** Lists the table files. The node must be paused. */
   Set<TableFile> tableFiles() throws IOException {
@@ -98,7 +98,9 @@ final class Disk {
     try (Stream<Path> files = Files.walk(data())) {
       for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
         var about = Files.readAttributes(file, BasicFileAttributes.class);
-        found.add(new TableFile(about.fileKey(), about.lastModifiedTime(), about.size()));
+        found.add(
+            new TableFile(
+                Files.getAttribute(file, "unix:ino"), about.creationTime(), about.size()));
       }
     }
     return found;

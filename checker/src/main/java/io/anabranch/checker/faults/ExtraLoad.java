@@ -101,7 +101,7 @@ final class ExtraLoad {
     }
     var overload =
         new Event.Overload(Span.since(start), pastLimit, served.get(), Set.copyOf(refusals));
-    System.out.println("  " + overload);
+    refusals.forEach(refusal -> System.out.println("  refused with " + refusal.sqlState()));
     return overload;
   }
 

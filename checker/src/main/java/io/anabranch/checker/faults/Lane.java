@@ -36,6 +36,11 @@ public record Lane(List<Kind> kinds, int number, long seed) {
       return new Workload.Load(this == PEAK ? PEAK_RATE : 0, this == LARGE);
     }
 
+    /** Only the optimizing compiler has the processor's instructions for encryption. */
+    boolean needsFastCode() {
+      return this == TLS || this == PEAK;
+    }
+
     private boolean isOrdinary() {
       return this == PLAIN || this == TLS;
     }

@@ -2,6 +2,7 @@ package io.anabranch.checker.faults;
 
 import com.google.common.collect.Sets;
 import io.anabranch.checker.history.Event;
+import io.anabranch.checker.workload.Cycles;
 import io.anabranch.checker.workload.Cycles.Course;
 import io.anabranch.checker.workload.Patience;
 import java.io.IOException;
@@ -10,17 +11,19 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** Faults that need a build or a seed of some hundred megabytes. */
 final class LongCopies {
-  private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.DIRECT);
+  private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.SAME_KEYS);
+  private static final Aim INGESTED = new Aim("build.ingested", Side.PRODUCTION, Course.DIRECT);
   private static final Aim COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
 
   private LongCopies() {}
 
   static List<Scenario> all() {
     var all = new ArrayList<Scenario>();
-    for (Aim late : List.of(SCANNED, COPIED)) {
+    for (Aim late : List.of(SCANNED, INGESTED, COPIED)) {
       all.add(new Scenario("resume after power loss at " + late, stage -> resume(stage, late)));
     }
     for (Aim early :
@@ -45,29 +48,30 @@ final class LongCopies {
    * Cuts the power of a whole cluster, so that no replica can simply fetch the result from another.
    */
   private static void resume(Stage stage, Aim late) throws IOException {
-    // The work that is under way may be going to be cancelled, and its files with it.
-    stage.cycles().favour(late.course());
-    awaitMilestone(stage, stage.cycles().milestones());
+    Cycles cycles = stage.cycles();
+    IntSupplier done = late.side() == Side.PRODUCTION ? cycles::merges : cycles::branches;
+    // The merge that is under way may be going to be cancelled, and its files with it.
+    cycles.favour(late.course());
+    awaitMore(cycles::merges, cycles.merges());
     FileTime began = FileTime.from(Instant.now());
     stage.aim(
         late,
         machine -> {
-          int milestones = stage.cycles().milestones();
-          Set<Disk.TableFile> finished =
-              Sets.filter(tableFiles(machine), file -> file.written().compareTo(began) > 0);
+          int doneBefore = done.getAsInt();
+          Set<Disk.TableFile> finished = tableFiles(machine);
           Scenarios.losePower(stage.strike(stage.cluster().replicas(late.side())));
           stage.cluster().recover();
-          awaitMilestone(stage, milestones);
+          awaitMore(done, doneBefore);
+          Set<Disk.TableFile> made =
+              Sets.filter(tableFiles(machine), file -> file.created().compareTo(began) > 0);
           stage.note(
               new Event.Resumed(
-                  late.toString(),
-                  bytes(finished),
-                  bytes(Sets.intersection(finished, tableFiles(machine)))));
+                  late.toString(), bytes(made), bytes(Sets.intersection(made, finished))));
         });
   }
 
-  private static void awaitMilestone(Stage stage, int past) {
-    Patience.until("the next branch or merge", () -> stage.cycles().milestones() > past);
+  private static void awaitMore(IntSupplier count, int past) {
+    Patience.until("the next branch or merge", () -> count.getAsInt() > past);
   }
 
   private static Set<Disk.TableFile> tableFiles(Machine machine) throws IOException {

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +20,7 @@ import java.util.SplittableRandom;
 
 /** What one fault acts on, and the record of whom it has struck and since when. */
 public final class Stage {
-  private static final Duration AIM_LIMIT = Duration.ofSeconds(90);
+
   private final Cluster cluster;
   private final Workload workload;
   private final History history;
@@ -110,7 +109,7 @@ public final class Stage {
     workload.cycles().favour(aim.course());
     Files.move(Files.writeString(armed.resolveSibling("arming"), "freeze"), armed);
     for (long now = armedAt;
-        Files.exists(armed) && new Span(armedAt, now).millis() < AIM_LIMIT.toMillis();
+        Files.exists(armed) && new Span(armedAt, now).millis() < cluster.aimLimit().toMillis();
         now = Span.now()) {
       unreachedAt = now;
       Patience.sleep(2);

@@ -138,10 +138,8 @@ public sealed interface Event {
   record Overload(Span span, boolean pastLimit, long served, Set<Failure> refusals)
       implements Event {}
 
-  /**
-   * The bytes of files that a long copy had finished at a crash, and of those that it then used.
-   */
-  record Resumed(String work, long finishedBytes, long keptBytes) implements Event {}
+  /** The bytes of the files that a long copy ended with, and of those that predate a late crash. */
+  record Resumed(String work, long madeBytes, long keptBytes) implements Event {}
 
   /** Whether a machine that had been replaced got back into the cluster, when it was started. */
   record Returned(String node, boolean admitted) implements Event {}

@@ -6,6 +6,7 @@ import io.anabranch.checker.history.Event.Leg;
 import io.anabranch.checker.history.History;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,13 @@ public final class Cycles {
   private Generation current = new Generation(0, 0, false, false);
   private int generations;
   private @Nullable Steady steady;
+
+  /** The last cycle's reads of its branches, which go on while the next one prepares its merge. */
+  private CompletableFuture<Void> inspection = CompletableFuture.completedFuture(null);
+
   private volatile Course favoured = Course.ANY;
-  private final AtomicInteger milestones = new AtomicInteger();
+  private final AtomicInteger branches = new AtomicInteger();
+  private final AtomicInteger merges = new AtomicInteger();
 
   /** How a cycle goes. */
   public enum Course {
@@ -34,6 +40,8 @@ public final class Cycles {
     /** Every branch is dropped first, so that the mirror is copied again. */
     SEEDED,
     DIRECT,
+    /** Direct, and the primary keys stay, so that the rows need no sorting. */
+    SAME_KEYS,
     POSTPONED,
     CANCELLED,
     /** A cancel races with the swap. */
@@ -65,9 +73,14 @@ public final class Cycles {
     favoured = course;
   }
 
-  /** Counts the branches that have become ready and the merges that have ended. */
-  public int milestones() {
-    return milestones.get();
+  /** Counts the branches that have become ready. */
+  public int branches() {
+    return branches.get();
+  }
+
+  /** Counts the merges that have ended. */
+  public int merges() {
+    return merges.get();
   }
 
   void runOne() {
@@ -76,18 +89,35 @@ public final class Cycles {
       dropSteady();
     }
     Branch bystander = steady().branch();
-    Generation before = current;
+    Generation next = drawGeneration(drawn);
+    boolean paused = random.nextInt(4) == 0;
+    Branch branch = create("change" + next.number(), paused);
+    branch.alter(current, next);
+    if (paused || random.nextBoolean()) {
+      branch.resume(branch.pause());
+    }
+    var merge = new Merge(branch, next.number(), commands, history);
+
+    inspection.join();
     List<Long> held = random.nextInt(3) == 0 ? bystander.pause() : List.of();
-    change(drawn);
-    if (!held.isEmpty()) {
-      bystander.resume(held);
+    Generation before = current;
+    if (finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured)) {
+      current = next;
     }
-    if (current.epoch() > before.epoch() || random.nextInt(3) == 0) {
-      bystander.rebase(current.number());
-    }
-    bystander.catchUp();
-    if (held.isEmpty()) {
-      bystander.resume(bystander.pause());
+    merges.incrementAndGet();
+
+    Generation after = current;
+    boolean rebases = after.epoch() > before.epoch() || random.nextInt(3) == 0;
+    inspection =
+        CompletableFuture.allOf(
+            inBackground(() -> inspectMerged(branch, before, after)),
+            inBackground(() -> inspectBystander(bystander, held, rebases ? after : null)));
+  }
+
+  /** Stops the steady branch's client, which a cycle that broke down has left running. */
+  void abandon() {
+    if (steady != null) {
+      steady.crew().close();
     }
   }
 
@@ -96,36 +126,45 @@ public final class Cycles {
     production.close();
   }
 
-  private void change(Course drawn) {
-    boolean paused = random.nextInt(4) == 0;
-    var next =
-        new Generation(
-            ++generations,
-            current.epoch() + (random.nextInt(4) == 0 ? 1 : 0),
-            current.renamed() ^ random.nextBoolean(),
-            current.rekeyed() ^ (random.nextInt(4) == 0));
-    Branch branch = create("change" + next.number(), paused);
-    branch.alter(current, next);
-    if (paused || random.nextBoolean()) {
-      branch.resume(branch.pause());
-    }
-    var merge = new Merge(branch, next.number(), commands, history);
-    boolean merged = finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured);
-    milestones.incrementAndGet();
-    if (merged && next.rekeyed() != current.rekeyed()) {
+  private Generation drawGeneration(Course drawn) {
+    boolean keepsKeys = drawn == Course.SAME_KEYS || favoured == Course.SAME_KEYS;
+    return new Generation(
+        ++generations,
+        current.epoch() + (random.nextInt(4) == 0 ? 1 : 0),
+        current.renamed() ^ random.nextBoolean(),
+        current.rekeyed() ^ (random.nextInt(3) == 0 && !keepsKeys));
+  }
+
+  private void inspectMerged(Branch branch, Generation before, Generation after) {
+    if (after.rekeyed() != before.rekeyed()) {
       String schema = commands.insist("schema", Event.PRODUCTION).get("sql").asText();
-      history.add(new Event.PrimaryKey(next.number(), tables.primaryKey(schema)));
-    }
-    if (merged) {
-      current = next;
+      history.add(new Event.PrimaryKey(after.number(), tables.primaryKey(schema)));
     }
     branch.catchUp();
     branch.drop();
   }
 
+  private static void inspectBystander(
+      Branch bystander, List<Long> held, @Nullable Generation newBase) {
+    if (!held.isEmpty()) {
+      bystander.resume(held);
+    }
+    if (newBase != null) {
+      bystander.rebase(newBase.number());
+    }
+    bystander.catchUp();
+    if (held.isEmpty()) {
+      bystander.resume(bystander.pause());
+    }
+  }
+
+  private static CompletableFuture<Void> inBackground(Runnable work) {
+    return CompletableFuture.runAsync(work, Thread.ofPlatform().daemon()::start);
+  }
+
   private boolean finish(Merge merge, int generation, Course course) {
     return switch (course) {
-      case ANY, SEEDED, DIRECT -> {
+      case ANY, SEEDED, DIRECT, SAME_KEYS -> {
         merge.allowSwap();
         yield merge.apply();
       }
@@ -213,6 +252,7 @@ public final class Cycles {
   }
 
   private void dropSteady() {
+    inspection.join();
     if (steady != null) {
       steady.crew().close();
       steady.branch().drop();
@@ -224,7 +264,7 @@ public final class Cycles {
     var branch =
         new Branch(
             tables.prefix() + "_" + name, current.number(), paused, commands, tables, history);
-    milestones.incrementAndGet();
+    branches.incrementAndGet();
     return branch;
   }
 }

@@ -4,13 +4,13 @@ import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Event.Leg;
 import io.anabranch.checker.history.Event.Outcome;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** One production client's mix of single-row writes, transfers and reads. */
 final class Traffic {
@@ -46,25 +46,27 @@ final class Traffic {
   }
 
   /**
-   * Moves money, inserts one entry and deletes another. Locks go in key order, so none deadlocks.
+   * Moves money to one or two accounts, inserts one entry and deletes another. Locks go in key
+   * order, so none deadlocks.
    */
   void transfer(long holdMillis) {
     EntryKey old =
         entries.size() >= ENTRIES_KEPT
             ? entries.removeFirst()
             : new EntryKey(accounts.getAsLong(), 0);
-    long payee =
+    List<Long> payees =
         LongStream.generate(accounts)
             .filter(account -> account != old.account())
-            .findFirst()
-            .orElseThrow();
-    long sum = random.nextInt(1, 1000);
-    var legs =
-        Stream.of(
-                new Leg(payee, sum, amount(), true, 0),
-                new Leg(old.account(), -sum, amount(), false, old.write()))
-            .sorted(Comparator.comparingLong(Leg::account))
+            .distinct()
+            .limit(random.nextInt(3) == 0 ? 2 : 1)
+            .boxed()
             .toList();
+    long payee = payees.getFirst();
+    long sum = random.nextInt(1, 1000);
+    var legs = new ArrayList<Leg>();
+    payees.forEach(account -> legs.add(new Leg(account, sum, amount(), account == payee, 0)));
+    legs.add(new Leg(old.account(), -sum * payees.size(), amount(), false, old.write()));
+    legs.sort(Comparator.comparingLong(Leg::account));
     Event.Write write = client.write(legs, holdMillis);
     if (write.outcome() == Outcome.ACKNOWLEDGED) {
       entries.addLast(new EntryKey(payee, write.id()));

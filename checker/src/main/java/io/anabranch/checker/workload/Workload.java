@@ -94,6 +94,7 @@ public final class Workload implements AutoCloseable {
   @Override
   public void close() {
     control.close();
+    cycles.abandon();
     clients.close();
     try (Client last = connect()) {
       List<Long> positions = last.positions(Span.now());
