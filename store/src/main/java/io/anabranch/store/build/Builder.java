@@ -9,6 +9,8 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Tree;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -34,6 +36,7 @@ public final class Builder {
   private final Workers workers;
   private final Path folder;
   private final Pace pace;
+  private final Counter builtRows = Metrics.counter("anabranch.store.build.rows");
   private final Runnable onEnd;
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
   private final Map<TreeId, BuildProgress> outcomes = new HashMap<>();
@@ -89,7 +92,8 @@ public final class Builder {
 
   private void start(Build build) {
     Workshop workshop = Workshop.of(folder.resolve(Long.toString(build.id())), workers);
-    Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), build);
+    Meter meter = new Meter(build.input().tally().count(), builtRows);
+    Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), meter, build);
     jobs.put(build.id(), job);
     build.members().forEach(member -> outcomes.remove(member.id()));
     workers

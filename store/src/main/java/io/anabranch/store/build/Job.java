@@ -12,7 +12,6 @@ import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Spaces;
 import io.anabranch.store.tree.Tally;
-import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +50,14 @@ final class Job {
   private volatile CompletableFuture<?> awaited = new CompletableFuture<>();
   private BuildProgress.Phase phase = BuildProgress.Phase.BUILDING;
 
-  Job(Rocks rocks, Ledger ledger, Loop loop, Workshop workshop, Crew crew, Build start) {
+  Job(
+      Rocks rocks,
+      Ledger ledger,
+      Loop loop,
+      Workshop workshop,
+      Crew crew,
+      Meter meter,
+      Build start) {
     this.rocks = rocks;
     this.ledger = ledger;
     this.loop = loop;
@@ -59,7 +65,7 @@ final class Job {
     this.crew = crew;
     this.start = start;
     scheduler = crew.workers().scheduler();
-    meter = new Meter(start.input().tally().count(), Metrics.globalRegistry);
+    this.meter = meter;
   }
 
   Build build() {

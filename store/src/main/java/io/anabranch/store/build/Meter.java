@@ -2,7 +2,6 @@ package io.anabranch.store.build;
 
 import io.anabranch.store.BuildProgress;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** How far one build is. Any thread. */
@@ -12,8 +11,8 @@ final class Meter {
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
 
-  Meter(long rowsTotal, MeterRegistry metrics) {
-    builtRows = metrics.counter("anabranch.store.build.rows");
+  Meter(long rowsTotal, Counter builtRows) {
+    this.builtRows = builtRows;
     this.rowsTotal = rowsTotal;
   }
 

@@ -13,6 +13,8 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
+import io.anabranch.store.Batch;
+import io.anabranch.store.Forest;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
@@ -26,12 +28,15 @@ import io.anabranch.store.rocks.Writes;
 import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Frozen;
+import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Tally;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -54,6 +59,7 @@ public final class Rehearsal implements AutoCloseable {
 
   private static final int ROWS_PER_GROUP = 300;
   private static final int CHANGED_ONE_IN = 100;
+  private static final long SLOT_ABOVE_TREES = 1000;
   private static final TreeId SOURCE = new TreeId(1);
   private static final TreeId SHADOW = new TreeId(2);
   private static final List<Type> TYPES = List.of(Type.BIGINT, Type.BIGINT, Type.BIGINT, Type.TEXT);
@@ -89,6 +95,7 @@ public final class Rehearsal implements AutoCloseable {
 
   boolean run() {
     try {
+      crew.workers().runChore(this::takeSteps);
       List<TableFile> source = crew.workers().chore(this::writeSource);
       for (int round = 0; round < ROUNDS; round++) {
         KeyRange range = new KeyRange(group(round), group(ROWS / ROWS_PER_GROUP - round));
@@ -131,11 +138,7 @@ public final class Rehearsal implements AutoCloseable {
   private void write(Space space, int step, Function<Bytes, @Nullable Bytes> stored) {
     Writes writes = new Writes(rocks);
     for (long number = 0; number < ROWS; number += step) {
-      String text = Long.toString(random.nextInt(20), 2).repeat(random.nextInt(1, 40));
-      Bytes row =
-          codec.encode(
-              List.of(
-                  number / ROWS_PER_GROUP, number, random.nextLong() >> random.nextInt(64), text));
+      Bytes row = row(number);
       writes.set(space, codec.key(row), stored.apply(row));
       if (number % ROWS_PER_GROUP == 0) {
         writes.commit();
@@ -144,9 +147,55 @@ public final class Rehearsal implements AutoCloseable {
     writes.commit();
   }
 
+  private Bytes row(long number) {
+    String text = Long.toString(random.nextInt(20), 2).repeat(random.nextInt(1, 40));
+    return codec.encode(
+        List.of(
+            number / ROWS_PER_GROUP,
+            number % ROWS_PER_GROUP,
+            random.nextLong() >> random.nextInt(64),
+            text));
+  }
+
+  /** Takes a build through the steps that run on a shard's loop, which link much code when new. */
+  private void takeSteps() {
+    Ledger ledger = new Ledger(rocks, new Deaf());
+    Map<TreeId, TreeDef> trees = new HashMap<>(Map.of(SOURCE, new TreeDef.Root(LAYOUT)));
+    commit(ledger, batch -> batch.reshape(new Forest(trees, Map.of())));
+    insert(ledger, 0);
+    change().members().forEach(member -> trees.put(member.id(), member.definition()));
+    commit(ledger, batch -> batch.reshape(new Forest(trees, Map.of())));
+    insert(ledger, 1);
+    Build placed = ledger.place(ledger.shape().builds().iterator().next());
+    ledger.copy(placed, Bytes.EMPTY, () -> true);
+    Build loaded = ledger.load(placed, placed.spaces(), Map.of());
+    insert(ledger, 2);
+    ledger.catchUp(loaded, Bytes.EMPTY, () -> true);
+    ledger.complete(loaded);
+  }
+
+  private void insert(Ledger ledger, long number) {
+    Bytes row = row(number);
+    commit(ledger, batch -> batch.write(SOURCE, codec.key(row), null, row));
+  }
+
+  private static void commit(Ledger ledger, Consumer<Batch> change) {
+    Batch batch = ledger.begin();
+    change.accept(batch);
+    batch.commit(ledger.header().appliedIndex() + 1);
+  }
+
+  private record Deaf() implements Ledger.Listener {
+    @Override
+    public void written(long bytes) {}
+
+    @Override
+    public void reshaped(boolean leftGarbage) {}
+  }
+
   private Product build(List<TableFile> source, KeyRange range) {
     Build build = change();
-    Meter meter = new Meter(ROWS, new SimpleMeterRegistry());
+    Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
     Scan live = new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
     try (View view = crew.view();
         Task task = new Task(workshop, "built", build.members().size(), crew.shift());
@@ -198,7 +247,7 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   private static Space space(int number) {
-    return new Space(Space.SHARED_FAMILY, Space.FIRST_FREE_SLOT + number);
+    return new Space(Space.SHARED_FAMILY, SLOT_ABOVE_TREES + number);
   }
 
   private static Expr column(int number) {

@@ -11,6 +11,7 @@ final class Sorter implements Sink {
   private static final int INDEX_BITS = 24;
   private static final long INDEX_MASK = (1 << INDEX_BITS) - 1;
   private static final int DIGIT_BYTES = (Long.SIZE - INDEX_BITS) / Byte.SIZE;
+  private static final int FETCHED_TOGETHER = 64;
   private static final int BOOKKEEPING_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final FileSink file;
@@ -29,6 +30,9 @@ final class Sorter implements Sink {
   private long[] order = new long[32];
 
   private int count;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private int fetched;
 
   Sorter(FileSink file, int limitBytes) {
     this.file = file;
@@ -65,10 +69,26 @@ final class Sorter implements Sink {
     sort(0, count, 0);
     file.continueAt(keyAt(0));
     for (int i = 0; i < count; i++) {
+      if (i % FETCHED_TOGETHER == 0) {
+        fetch(i, Math.min(count, i + FETCHED_TOGETHER));
+      }
       int valueStart = bounds[2 * index(i) + 1];
       file.add(keyAt(i), value.set(data, valueStart, bounds[2 * index(i) + 2] - valueStart));
     }
     count = 0;
+  }
+
+  /**
+   * Brings entries into the processor's cache. Sorted entries lie scattered, and these loads wait
+   * for memory together where those of the writer would wait in turn.
+   */
+  private void fetch(int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      int index = index(i);
+      sum += data[bounds[2 * index]] + data[bounds[2 * index + 2] - 1];
+    }
+    fetched = sum;
   }
 
   /**
