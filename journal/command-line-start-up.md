@@ -29,3 +29,8 @@ Medians of nine alternating runs of `branch list` on a busy machine, in two seri
 The last was chosen. Our guess had been that a fuller rehearsal would make the AOT cache faster. It made it slower, because
 that cache loads all of its classes before `main`, wanted or not. The older kind of archive loads each class when it is needed,
 so rehearsing TLS costs a plain command nothing. It also takes old classes, as long as nothing links them while it is written.
+
+## Result
+
+In nine alternating runs on a busy machine, the median `branch list` went from 373 ms to 298, and `--version` from 434 to 258.
+So the target is only just met, and only without TLS. What remains is mostly the set-up of Jackson and picocli.
