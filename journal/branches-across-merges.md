@@ -38,6 +38,21 @@ Tombstones in the branch's own key space are simpler. But after a new primary ke
 it replaced can have different new keys, and the production row would come back. So the overlay is ordinary tables, plus a
 set of hidden production keys.
 
+## Undoing a conversion must be exact
+
+The way back from `integer` to `numeric` was at first an ordinary cast. It is right for every row that existed at the swap, but
+it showed a later 1.5 as 2: a value that production never held, on a branch that passed `verify`. It is now an `ExactCast`,
+which converts its result forward again and fails unless that gives the same value. One rule covers digits, times of day,
+floats and text, where a list of lossy pairs would have missed some. It is strict: after `integer` to `text`, `007` is a misfit.
+
+The same check as a `CASE` over existing expressions would name its operand three times, and so triple with every merge.
+
+## A rebase that was refused for ever
+
+Hidden keys are translated when a rebase swaps. But the rebase is checked before that, against production's new rows. If the
+branch was held while production changed the key, each own row seemed to collide with the row that it replaces. The checker
+found it with a merge that both rewrote values and changed the key. The check now translates the keys for itself.
+
 ## A bug that a test found
 
 Widening an integer changes no stored byte, and the planner first treated "same bytes" as "same table". Production then kept

@@ -37,6 +37,17 @@ logged open attempt serves as the durable half: a cut waits while production has
 The branch shards are told of a cut before the lock is taken. Under the lock, a branch cluster that is down would hold up
 production's merges.
 
+A cut is void unless every shard's hold of 90 ms still stands at its marker. With 48 shards of three replicas on six saturated
+cores, the first round of holds took over 300 ms and a later one 50, and 25 branches took 63 cuts. A longer hold would get
+through sooner, but it comes out of the 300 ms that a write may wait. So a void cut is tried again within 0.64 s, and after
+three the command says why it waits. A cluster that never answers within the hold cannot make a branch.
+
+## Where the fixed time goes
+
+No driver polls on a timer: each waits on a request that the shard answers when its state changes, and asks all shards at once.
+With four shards, the last READY is followed by the swap's end in 20 to 70 ms. The larger delays were cold code: 100 to 220 ms
+to plan the first `ALTER`, and about 150 ms from it to the merge's plan. A catalog now plans a throwaway edit as it starts.
+
 ## A merged branch
 
 After the swap the branch must take production's schema. If that were part of the merge, production's queue would wait on the
