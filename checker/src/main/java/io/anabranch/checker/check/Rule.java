@@ -44,7 +44,7 @@ public enum Rule {
   ONLY_ALLOWED_ERRORS,
   /** Outside a transaction, a client sees delay and no error. */
   FAILOVER_GIVES_NO_ERROR,
-  /** A clean restart of a production replica fails no write, even in an open transaction. */
+  /** A clean restart of a production replica fails no write, and no read of under ten seconds. */
   RESTART_GIVES_NO_ERROR,
   /** Overload is served slowly or refused as a limit, and past a limit it is refused. */
   OVERLOAD_REFUSED_CLEARLY,

@@ -20,6 +20,7 @@ final class ServiceChecks {
   private static final int LEADER_LOSS_MILLIS = 1000;
   private static final String PLANNED_RESTART = "restart production (leader|follower).*";
   private static final int PLANNED_RESTART_MILLIS = 100;
+  private static final int CURSOR_GRACE_MILLIS = 10_000;
   private static final int DIFFERENCE_FOUND = 4;
 
   /**
@@ -89,6 +90,12 @@ final class ServiceChecks {
           write);
     }
     for (var read : events.all(Event.ReadFailed.class)) {
+      findings.require(
+          !read.database().equals(Event.PRODUCTION)
+              || !onlyRestarts(read.span())
+              || read.span().millis() >= CURSOR_GRACE_MILLIS,
+          Rule.RESTART_GIVES_NO_ERROR,
+          read);
       findings.require(
           allowed(read.database(), read.span(), read.inTransaction(), read.failure()),
           Rule.ONLY_ALLOWED_ERRORS,
