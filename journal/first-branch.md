@@ -57,7 +57,11 @@ the disk's sync latency, and that processes on one disk do not share the limit.
 After a power loss, a finished copy was made again from nothing. The replica loads its flushed state before it replays its log;
 that state had no seed yet, so the files were swept as leftovers. The store is now flushed before the copy, and not after it.
 
-## What is left
+## Result, and what is left
 
-The write p99 during the copy is still about twice idle when both clusters share eight cores and a disk. The median rises too,
-by about 1 ms, where the C program's rose by 0.1 ms. That points to the processors and not the disk, but it is not shown.
+With servers and load on the same six cores of a busy machine, the first branch went from 4.3 s to 1.3 s, one run each; other
+changes to the store and the nodes fall between the two. Four runs along the way, on eight quiet cores, took 1.5 to 3.1 s.
+
+The write p99 during the copy is still about 10 ms when both clusters share cores and a disk, which is two to eight times idle.
+The median rises too, by 0.6 to 2 ms, where the C program's rose by 0.1 ms. That points to the processors and not the disk,
+but it is not shown.
