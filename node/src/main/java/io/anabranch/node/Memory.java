@@ -7,7 +7,10 @@ import java.util.List;
 
 /** Splits a node's memory between the Java heap, storage and the rest, and sets up its JVM. */
 public final class Memory {
-  /** Keeps the just-in-time compiler out of the way of writes. */
+  /**
+   * Keeps the just-in-time compiler out of the way of a shard's writes. A gateway runs no seed or
+   * build, and would lose a third of its throughput to these.
+   */
   private static final List<String> QUIET_COMPILER =
       List.of(
           // Code that assumes an unseen branch is never taken is thrown away when a seed or a merge
@@ -49,7 +52,7 @@ public final class Memory {
                 "-XX:+UseZGC",
                 "-Xms" + Math.min(softHeap, 128) + "m",
                 "-XX:SoftMaxHeapSize=" + softHeap + "m"));
-    if (node.role() != NodeRole.CATALOG) {
+    if (node.role() == NodeRole.SHARD) {
       options.addAll(QUIET_COMPILER);
     }
     return options;
