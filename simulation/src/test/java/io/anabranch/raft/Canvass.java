@@ -8,6 +8,8 @@ public enum Canvass {
   PRE_VOTE_REQUEST,
   VOTE_REQUEST,
   VOTE,
+  /** Tells a rival that it has lost. */
+  APPEND,
   OTHER;
 
   public static Canvass of(Message message) {
@@ -15,6 +17,7 @@ public enum Canvass {
       case RaftMessage.VoteRequest request ->
           request.round() == Round.PRE_VOTE ? PRE_VOTE_REQUEST : VOTE_REQUEST;
       case RaftMessage.Vote vote when vote.round() == Round.VOTE -> VOTE;
+      case RaftMessage.Append _ -> APPEND;
       default -> OTHER;
     };
   }

@@ -69,6 +69,7 @@ class ForgottenVoteSimulationTest {
           }
           yield withinAnElection();
         }
+        case APPEND -> to.equals(voter.id) ? Duration.ZERO : NEVER;
         case OTHER -> Duration.ZERO;
       };
     }

@@ -324,7 +324,8 @@ class ClientToolsTest {
       Sql.execute(holder, "INSERT INTO guarded VALUES (1)");
       assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(6)")).containsExactly("f");
 
-      // A shard frees the locks of a gateway that has been silent for five seconds.
+      // A shard frees the locks of a gateway that is silent for 50 ticks of 100 ms. Ticks run late
+      // on a busy machine, so one pause may not be enough.
       NodeStatus gateway =
           cluster.nodes().stream()
               .filter(node -> node.id().equals("production-gateway"))
