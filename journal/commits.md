@@ -33,23 +33,15 @@ shards, so the gateway sends one request, and a dead gateway can leave nothing p
 
 The plan was for an orphaned participant to write ABORT to the decision record. That record turned
 out to be unnecessary. A transaction can be decided only from one leader's memory, under a token that
-is never issued again. If a confirmed leader has it neither in memory nor in its log, it can never
+is never issued again. If a confirmed leader has it neither in memory nor in its log, as a decision or a copy, it can never
 commit, so the participant just asks.
 
 Reads wait for a prepared transaction that wrote what they read. Without that wait each key would
 still be linearizable, but a client could see a transfer on one shard and then miss it on the next.
 
-## Planned changes of leader
+## Changes of leader
 
-Open transactions live in the leader's memory, so a rolling restart lost them. The leader now holds
-new transactions and gives open ones 50 ms before it hands over.
-
-| restart of all three replicas, under `pgbench -c 8` with two updates in a transaction | failed |
-| --- | --- |
-| hand over at once | 16 of 49,589 |
-| drain first | 0 of 53,959 |
-
-One run each, on one shard. A transaction that stays open longer still gets `40001`.
+Open transactions are [saved in the log](saved-transactions.md) for the next leader.
 
 ## What went wrong
 

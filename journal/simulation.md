@@ -32,7 +32,7 @@ Planted bugs showed what the faults never reached. At first the Raft simulation 
 | A connection's later commit precedes a cut's marker | Delaying the catalog's messages to one shard, under a burst of writes |
 | A write waits for a dead catalog | Counting `40001` as a failure when production is spared, and more faults while shards are armed |
 | A gap in the feed goes unnoticed | Nothing: a second check covers the one that was removed. Another feed bug took its place |
-| A restarted replica votes twice in one term | Still not reached, in 10,000 seeds |
+| A restarted replica votes twice in one term | A scenario of its own. The first vote must be overtaken by messages of the voter's next life, and all within one election timeout; the simulated network had kept their order. The first version still missed it, because the winner's heartbeat stopped its rival |
 
 One planted bug was "caught" by a check that had nothing to do with it, and the same check later failed on unplanted code. Read
 why a seed failed, not only that it did.
