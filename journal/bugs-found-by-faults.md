@@ -20,10 +20,14 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | A branch replica never caught up: "cannot apply the command after index 9 yet" | Empty disk, after the mirror had been seeded a second time | It replayed the start and the adoption of the first seed in one batch. The adoption was noted before the copy existed, so when no source held the files it waited instead of fetching a snapshot. | The copy sees that its adoption is due |
 | `branch verify` exited 1 with every node up | None at the time: a shard went back to its preferred leader, 10 s after a restart | The old leader dropped the view that was being compared | The shard is verified afresh |
 | A plain `SELECT` failed with `40001` | The same return, on a branch shard | Cursors belonged to the leader's term, though their snapshot outlived it | They belong to the replica, and finish there |
-| One full disk of three failed 132 writes in 5 s | Full disk on a production leader | The leader looked only at its own disk | It hands over to a replica with room. A disk that fills at once still fails writes for a moment. |
+| One full disk of three failed 132 writes in 5 s | Full disk on a production leader | The leader looked only at its own disk | It hands over to a replica with room. Commits wait for that successor. |
+| `branch rebase` refused for ever, with a duplicate key for each of the branch's own rows | None: a merge changed the primary key and rewrote values | The branch was held before that merge. It hid the production rows that it had replaced by their old keys, and looked for collisions among rows with the new ones. | They stay hidden across the new key |
+| A gateway stood still for 23 s and dropped connections with no error | 100 connections sent 4 MB rows to a gateway of 768 MB | Copies of large messages were not counted, and filled the heap | They wait up to 10 s for room, and then get `53200` |
+| A 333 MB seed was copied again in full, twice out of two | Power loss on the branch cluster once the copy was complete | The start of the seed was only in the Raft log. After the restart, the sweep of leftovers ran before the log was replayed, knew of no seed, and deleted the copy. | The store is flushed before the copy starts. 333 of 334 MB were then kept. |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
-test of a single failover reaches.
+test of a single failover reaches. The last three each showed in the first runs of a new kind of check, after more than 600
+faults had passed without them: more kinds of work found more than more faults did.
 
 ## In the checker
 
@@ -32,11 +36,24 @@ test of a single failover reaches.
   aim is printed and not counted. Two more steps were missed until the large table had a unique index and a swap was
   abandoned on purpose.
 - **It was stricter than the interface.** It allowed `40001` in an open transaction only during a fault or a swap, but the
-  return of a leader ends open transactions too. It now allows that one error for 15 s after a fault in production.
+  return of a leader ends open transactions too. For a while it allowed that error for 15 s after a fault. The excuse hid a
+  real cost, and went once leaders carried open transactions over.
 - **It misdated lost connections.** An idle connection learns of its gateway's death at its next use, after the fault has
   ended. The error now dates from that connection's last answer.
 - **TLS made it too slow.** With ordinary addresses in the namespaces, each command spent about 2 s of CPU, and on a busy
-  machine one fault took 40 s or more. Routed loopback addresses keep the partitions and drop the handshakes.
+  machine one fault took 40 s or more. Routed loopback addresses keep the partitions and drop the handshakes. One lane keeps
+  TLS.
+- **It waited for failpoints most of the time.** A fault aimed at a step waits until a cycle gets there. Inspecting the last
+  cycle's branches while the next merge is prepared took a fault from about 20 s to 15 s on four cores, with no check dropped.
+  The two runs drew different faults.
+
+## Telling whether work resumed
+
+Time cannot tell on a busy machine, and the builder's counter of rows counts a range again when it finds it finished. So the
+checker looks at the disk: which of the files that a copy ends with were born before the crash? Two first attempts blamed the
+product wrongly. Java's file key holds the device, which can change when an image is mounted again, so files are now known by inode
+and birth time. And asking how many finished files survive fails when a new primary key sorts them into others, so the question
+is now asked of the final files.
 
 ## Power loss on one machine
 
