@@ -32,26 +32,17 @@ A unique index and a new primary key always go through a merge, which is where d
 
 ## Measured
 
-`BuildBenchmark` in the store's tests: one store, 10 million rows of the standard table, 1,000 writes a second, 8 cores of an
-otherwise idle EPYC virtual machine, ZGC. Times include the read-back. Each is a process's first build unless it says so.
+[sst-files-in-java.md](sst-files-in-java.md) has the cost of a row for each kind of change, and [storage.md](../docs/storage.md)
+a table of twenty times the memory. On small machines, `BuildBenchmark` ran the standard change on one store under 1,000 writes
+a second, on a busy EPYC virtual machine. The first build of each pair overlapped the process's start.
 
-| Change | Seconds | Million rows/s | Processor µs a row |
+| Cores | Rows | Seconds, first and second build | Million rows/s |
 | --- | --- | --- | --- |
-| The standard change, second and third build | 4.6, 4.8 | 2.1-2.2 | 3.1-3.3 |
-| The standard change | 5.2, 6.5 | 1.5-1.9 | 3.6-4.5 |
-| With an index on columns outside the key | 12.1 | 0.83 | 6.7 |
-| With a new primary key | 20.7 | 0.48 | 11.4 |
+| 2 | 31 million | 34, 22 | 0.92, 1.43 |
+| 1 | 10 million | 26, 15 | 0.39, 0.66 |
 
-Memory was measured with a budget of 96 MB, a heap of 128 MB and the store's files evicted from the page cache every second,
-on 4 cores of a very busy machine. That imitates a small page cache; it is not a limit on it.
-
-| Rows (on disk) | Standard: seconds, peak private memory | Index outside the key |
-| --- | --- | --- |
-| 10 million (0.7 GB) | 22, 154 MB | 43, 231 MB |
-| 50 million (3.5 GB) | 97, 299 MB | 184, 315 MB |
-
-Time follows the rows. Memory rose as the cache and the heap filled, and ended some 90 MB above the two limits together.
-Straight after the load, with that little cache, the store could not keep up with 1,000 updates a second even before the build.
+A whole deployment on two cores is slower, at 0.41 million rows a second. Both clusters' writes and the gateway took one core
+there, the compiler a third of one, and the builder got less than half of one.
 
 ## Each replica builds, or one builds and ships?
 
@@ -60,16 +51,11 @@ with the builder's syncs, and import.
 
 | For each further replica | Seconds | Processor µs a row | Network |
 | --- | --- | --- | --- |
-| Build its own | 5.2, at the same time as the first | 3.6 | none |
-| Take the first one's files | 1.1, after the first | 0.3, without TLS, checksums or read-back | 753 MB |
+| Build its own | 3.3, at the same time as the first | 1.4 | none |
+| Take the first one's files | 1.4, after the first | 0.3, without TLS, checksums or read-back | 753 MB |
 
-Shipping would take a quarter to a half of the cluster's processor time once the read-back is added, and would spare the
-leader most of it. Every replica still builds. The merge ends sooner, the disk writes are the same either way, three
-independent builds check each other's digests, and a replica never depends on one peer's files or position. If a leader's
-latency on one or two cores matters more than the merge's time, shipping is the next thing to build.
-
-## Where the time goes
-
-About 40% of a builder thread is inside RocksDB, 35% in compiled Java and 12% in the kernel. The largest single function is
-LZ4 compression, at 6%. Writing the SST format from Java, or calling RocksDB's C interface, might save a fifth; neither was
-tried.
+That is one run of 10 million rows. When a row cost 3.6 µs to build, shipping was twelve times cheaper for a replica. It is now
+four times, and less once the shipped files are read back, which is about a sixth of a build. At the 60 MB/s that we have seen
+between machines, the copy would take 13 s, four times as long as the build. So every replica still builds. The merge ends
+sooner, the disk writes are the same either way, three independent builds check each other's digests, and a replica never depends
+on one peer's files or position. What shipping would do for a leader's latency was not measured.

@@ -11,7 +11,8 @@ otherwise: 10 million rows, 8 cores of an EPYC virtual machine, ext4, ranges ove
 
 The worst waits, 20 to 55 ms, were all during verification, while the disk read 700 MB that had just been written. RocksDB's
 SST writer tells the kernel to drop its file from the page cache after every megabyte, and the Java binding cannot turn that
-off. The kernel spares mapped pages, so the builder maps each piece of the file as it appears.
+off. The kernel spares mapped pages, so the builder mapped each piece of the file as it appeared. It now
+[writes the files itself](sst-files-in-java.md), and needs no mapping.
 
 Reading ahead 64 KB and not 512 KB matters as much, and also helps when the table does not fit in memory. With it, mapping
 changed little on an idle machine: p99 3.5-4.2 ms without, 3.4-3.7 ms with, and a build 6% shorter.
@@ -30,6 +31,8 @@ A small C program wrote 260-345 MB/s from 8 threads beside a log that was synced
 RocksDB's `bytes_per_sync` cannot give the last row, since it always leaves the newest megabyte alone. So the builder syncs
 each piece itself. With pieces of 256 KB p99 was 3.4-3.7 ms at 1.9-2.0 million rows a second, and with 64 KB it was 1.7-1.9 ms
 at 1.5-1.6. Twelve threads on the 8 cores gave 2.2 ms at 2.1-2.2. We took 128 KB and three threads for two cores.
+Once rows were cheaper, four threads on 8 cores were as fast as twelve (2.8 million rows a second against 2.7). It is now one
+thread for two cores, with pieces of 256 KB and at most two of them syncing in a process.
 
 ## 3. A nice thread keeps its time slice
 
@@ -48,8 +51,8 @@ processor at a point where the JVM need not wait for it.
 ## 4. Work that the build set off
 
 - The flush that makes a build's start durable was sometimes the fourth, which starts a compaction. Sampling a node's threads
-  showed it taking most of a core through the whole copy. Short builds no longer flush, and compactions are now limited to
-  40 times the write rate.
+  showed it taking most of a core through the whole copy. Compactions are now limited to 40 times
+  the write rate.
 - Deleting the old table in steps of 64 MB at 256 MB/s, on a disk mounted with `discard`, coincided with a p99 of 3.5 ms
   where it was otherwise 0.7. It now goes in steps of 2 MB at 48 MB/s, and that p99 is 1.0-1.2 ms.
 
@@ -60,17 +63,41 @@ otherwise. A report is a percentile of some 50 writes, so chance alone gives man
 sat near its floor of 20% with its node half idle, and the merge waited for it. The share now integrates the logarithm of the
 ratio, so that good and bad reports cancel, and its floor is 35%.
 
+## The spike in the first second
+
+Every merge began with a stall of 20 ms or more, whatever the threads, the syncs or the collector did. It had three causes, all in
+code that had not run yet.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Linking | The step that starts a process's first build held each shard's loop for 15-17 ms, and later steps mostly for 0-3. The class-loading log showed about 100 new classes in that time, mostly for method handles and lambdas | A rehearsal takes a scratch store through the same steps |
+| Compiling the builder | In a merge's first two seconds, the compiler took 3.7 s of processor time and the builder 5.5. A later merge in the same process took 2.3 s against 4.9, on a busy machine | The rehearsal builds a made-up table 16 times |
+| Recompiling the write path | New kinds of work hit branches that shared code had never taken | Shards compile every branch from the start, with their compiler threads at low priority |
+
+The rehearsal starts when a store passes 32 MB, so small databases never pay for it. A branch cluster's first ALTER does not gain,
+since its stores get their files by import. The first rehearsal changed little: it scanned whole files of single versions, and the
+JVM threw that code away at a real scan's first range bound. `-Xlog:deoptimization` listed the branches that it had to take.
+
+Ingesting was another stall. RocksDB stops writes while it opens new files and loads their filters, and the Java binding cannot
+turn the loading off. Sixteen large files held a write for 17-46 ms, so they now go in two at a time. The shorter stall was not timed.
+
 ## What is left
 
-The goal of 1.25 times the idle p99 is not met on one machine, even by a single store. It now shows 5.0-5.6 ms during a build,
-against 1.0-1.2 idle. That is worse than the 2.2 ms of twelve threads above, which was measured on another machine
-and before the move to 128 KB; the two were not compared side by side. With `anabranch bench --shards 4` on one machine of 32 cores (12 replicas building on one disk, one run
-each), the idle p99 was 3.0-4.5 ms and the merge's 24-66 ms.
+The goal of 1.25 times the idle p99 is **not met**. These are single runs of `anabranch bench peers` with one replica, 10 million
+rows and 8 cores, on otherwise idle machines. The warm-up was 15 s, and 30 s in the last row.
 
-Most of that is one spike in the merge's first second; after it the slowest write of a tenth of a second is about 8 ms. Its
-cause is not known. It stayed with 4 builder threads a node, without the builder's syncs, with two compiler threads and with
-C1 alone, and the logs show no long safepoint and no allocation stall. The same build on the branch cluster, on the same disk,
-does not cause it.
+| Variant | Million rows/s | Merge's p99, ms | Idle p99 | Slowest write |
+| --- | --- | --- | --- | --- |
+| Four threads, no rehearsal | 1.80, 1.55 | 9.8, 9.7 | 4.9, 4.7 | 24, 21 |
+| And the compiler's settings | 2.04 | 8.5 | 4.6 | 23 |
+| Those, with builders in `SCHED_IDLE` | 1.91 | 7.8 | 4.3 | 19 |
+| Those, with two threads and 128 KB | 1.00 | 8.1 | 4.9 | 47 |
+| Those, on a RAM disk | 2.19 | 7.7 | 4.3 | 20 |
+| The builder's rehearsal, without the compiler's settings | 2.05 | 9.0 | 4.7 | 25 |
+| Both, and the rehearsal of the loop's steps | 1.96, 2.06 | 7.2, 7.6 | 2.1, 2.1 | 13, 14 |
 
-RocksDB also stops all writes while it opens ingested files, about 0.7 ms for each, which holds a handful of writes for 6 to
-30 ms in every build.
+The spike has shrunk, but waits of 6-10 ms remain all through a merge. We expected a slower builder or a quieter disk to remove
+them. Neither half the speed nor a RAM disk did, and an ALTER in another process on the same cores gives the same p99. In a
+scheduler trace on a busy machine, the threads of a write waited mostly behind each other and the compiler, and seldom behind a
+builder, while a third of the processor time was idle. Our guess is that with fewer idle cores the kernel more often wakes one
+of them on a busy core, where it waits for the 4 ms tick. That is not proven.
