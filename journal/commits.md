@@ -28,8 +28,8 @@ undoes the rest first. Retries, statement rollback and savepoints are that one r
 
 ## Across shards
 
-One participant decides, and its commit entry is the decision record. It also drives the other
-shards, so the gateway sends one request, and a dead gateway can leave nothing prepared.
+One participant decides, and its commit entry is the decision record. A shard also drives the
+others, so the gateway sends one request, and a dead gateway leaves nothing prepared for long.
 
 The plan was for an orphaned participant to write ABORT to the decision record. That record turned
 out to be unnecessary. A transaction can be decided only from one leader's memory, under a token that
@@ -38,6 +38,29 @@ commit, so the participant just asks.
 
 Reads wait for a prepared transaction that wrote what they read. Without that wait each key would
 still be linearizable, but a client could see a transfer on one shard and then miss it on the next.
+
+### Round trips
+
+On machines 2 ms apart, idle p99 was 20.5 ms against a target of 15. One write in twenty was a
+transaction on two shards, so the p99 is theirs, and each took eight round trips: two statements,
+three Raft rounds and three calls.
+
+| option | round trips | verdict |
+| --- | --- | --- |
+| The decider drives | 8 | Kept for three shards or more. |
+| **The participant drives**: it prepares, asks for the decision, and applies it | 7 | Chosen for two shards. The records and the recovery are the same. |
+| The gateway also calls each participant, to start it early and to hear its position | 7 | Serves any number of shards. But a refusal can then reach the gateway by two ways, or leave a shard prepared that nobody tells. |
+| All prepare at once, and that is the decision | 6 | Cuts and recovery rest on one decision record, and would both need a new design. |
+| Acknowledge at the decision | 6 | The client would lack positions, by which it knows whether a branch has its commit. |
+
+With each message between nodes delayed by 1 ms in a scratch build, on a busy machine, the upper
+quartile of 400 two-row transactions, about half of them on two shards, was 24.9, 24.0 and 23.2 ms
+when the decider drove, and 21.4, 21.0 and 21.3 ms when the participant did. Seven round trips are
+14 ms before any sync or work, so the target is out of reach for that load.
+
+The participant now prepares before it knows that the decider is there. If no request can have
+reached the decider, it aborts by itself. If the decider is only silent, the rows stay prepared until
+it answers, and the client may get `40003` where it might have got `40001`.
 
 ## Changes of leader
 

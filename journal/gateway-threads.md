@@ -56,3 +56,11 @@ next pages on the way, and gave 580,000 to 730,000 with four shards.
 We ran 150 reshaped copies of a CSV and a text file (other line ends, encodings, stray rows, other spellings of numbers and dates) into both
 Anabranch and PostgreSQL. Five differed. Four hold `NaN` or `Infinity` in a `numeric`, which is refused by name. In the fifth, a parse error
 hid an earlier row that the shards would have refused, so the unfinished batch is now sent before the error is reported.
+
+## Large messages
+
+A hundred clients, each sending 4 MB parameters to a gateway of 768 MB, stalled everyone else for 23 s, and some lost their connections
+with no error. A parameter was counted once and is copied about six times on its way to a shard. A message that found no room also ended
+its connection, with unread bytes in the socket. Now a large message waits in its socket for room for all its copies. If none comes in
+10 s, it is read and dropped, and its statement fails with `53200`. In a rerun no connection was lost, but other clients still waited up to
+16 s, on nodes that ran TLS without the optimizing compiler. Small requests share a connection to the shard with the large ones.

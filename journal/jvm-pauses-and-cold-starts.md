@@ -31,6 +31,32 @@ clear gain in the busiest. What is left is linking lambdas and running in the in
 running the code can remove. So a shard node also rehearses leading when it starts, on a throwaway
 shard (`ShardRehearsal`).
 
+## The compiler
+
+A fresh leader on one core could not keep up with 750 writes/s, although it needs a third of that core when warm. The compiler's
+threads were taking half of it. These are medians in milliseconds, for each 2 s from the first write. Each row is one run over TLS,
+with the options on every node.
+
+| | 0 s | 2 s | 4 s | 6 s | 8 s | 10 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Defaults | 204 | 933 | 1,526 | 1,942 | 2,052 | 1,603 |
+| No speculation | 165 | 680 | 487 | 474 | 459 | 8.9 |
+| Compiler at nice 10 | 264 | 128 | 7.0 | 5.1 | 3.7 | 2.0 |
+| Both (chosen) | 77 | 119 | 3.8 | 5.1 | 2.7 | 2.3 |
+
+So the first seconds of a cold cluster are still slow.
+
+"No speculation" is `PerMethodTrapLimit=0` with `PerBytecodeTrapLimit=0`. The compiler otherwise leaves out branches that it has not
+seen taken. The first seed or merge takes dozens of them in code that it shares with writes, which is then thrown away and compiled
+again. In one run each on 8 cores, the options took write p99 during a seed from 3.2 times idle to 1.6, and during a merge from 1.9 to 1.8.
+They cost a saturated shard 10 to 30% more for each write, and one at 750 writes/s nothing that stood out.
+
+We first gave both to gateways too, having measured them mostly at a low rate. A saturated gateway on one core then took 63 to 80 µs a
+write in place of 39 to 45. Taken apart, that was 34 µs with neither, 45 without speculation and 58 with both: a compiler that gives
+way to a process which never rests falls behind. Only shards have them now.
+
+An ahead-of-time cache with method profiles was not tried for nodes.
+
 ## The command line
 
 `branch list` took 0.52 to 0.58 s with a JDK 25 ahead-of-time cache, which was expected to fix

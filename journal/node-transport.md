@@ -46,7 +46,7 @@ other work, so they are rough. Without a copy, that thread's p99 was 0.6 to 2.2 
 | 256 KB | 4 MB | 551-618 | 3.8-6.5 |
 | 128 KB | 1 MB | 550-642 | 1.5-2.3 |
 | 128 KB | 512 KB | 439-528 | 1.8-2.0 |
-| 256 KB | 256 KB (chosen) | 510-524 | 1.1 |
+| 256 KB | 256 KB (chosen at first; see [first-branch.md](first-branch.md)) | 510-524 | 1.1 |
 | 128 KB | 128 KB | 307-353 | 0.8-3.1 |
 
 `dd` wrote the same bytes at 239 MB/s with one final sync, and at 562 MB/s with direct I/O. With syncs
