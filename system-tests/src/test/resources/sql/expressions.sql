@@ -55,3 +55,8 @@ SET TIME ZONE 'UTC'
 SELECT '{"a":{"b":[1,2]}}'::jsonb -> 'a' -> 'b' ->> 1, '{"a":{"b":[1,2]}}'::jsonb #>> '{a,b,0}', '{"a":1,"b":2}'::jsonb - 'a', '[1]'::jsonb || '2'
 SELECT '{"a":1,"b":2}'::jsonb @> '{"a":1.0}', '{"a":1}'::jsonb ? 'a', ('{"a":"7"}'::jsonb ->> 'a')::int, ('{"a":7}'::jsonb -> 'a')::int
 SELECT jsonb_build_object('a', 1, 'b', NULL, 'c', 'x'), jsonb_set('{"a":1}', '{b}', '[2]'), to_jsonb('a'::text), jsonb_typeof('1')
+-- A list after IN takes a type in common with the value, and an array does not.
+SELECT 'a'::char(3) IN ('a '::text, 'b'), 'a'::char(3) IN ('a '::text), 'a'::char(3) = ANY (ARRAY['a '::text, 'b'])
+SELECT 'a '::varchar IN ('a'::char(2), 'b'), 'a '::varchar IN ('a'::char(2)), 'a '::varchar = ANY (ARRAY['a', 'b']::char(2)[])
+SELECT 0.1::real IN (0.1, 0.2), 0.1::real IN (0.1), 0.1::real = ANY (ARRAY[0.1, 0.2])
+SELECT 0.01 IN (0.01, 0.5::real), 2147483647 IN (2147483647, 0.5::real), 0.5 IN (0.01, 0.5::real)

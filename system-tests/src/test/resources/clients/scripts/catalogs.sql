@@ -10,3 +10,8 @@ SELECT * FROM pg_indexes WHERE tablename = 'Described' ORDER BY indexname;
 SELECT c.constraint_type, k.column_name FROM information_schema.table_constraints c JOIN information_schema.key_column_usage k USING (constraint_name) WHERE c.table_name = 'Described' ORDER BY 1, k.ordinal_position;
 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = '"Described"'::regclass AND attnum > 0 ORDER BY attnum;
 SELECT to_regclass('public."Described"'), to_regclass('missing');
+SELECT 'public."Described"'::regclass::text, 'int4'::regtype::text, 'public'::regnamespace::varchar(3);
+SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'Described';
+SELECT typname, oid::regtype::text, typdelim FROM pg_type t WHERE t.oid = to_regtype('uuid') OR t.oid = to_regtype('hstore');
+-- What asyncpg's pool sends when it takes a connection back.
+SELECT pg_advisory_unlock_all() \; CLOSE ALL \; UNLISTEN * \; RESET ALL;

@@ -49,6 +49,9 @@ final class SessionCommands {
               });
       case SessionStatement.Discard discard -> discard(discard.what().toUpperCase(Locale.ROOT));
       case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
+      case SessionStatement.CloseAll _ -> tagged("CLOSE CURSOR ALL", objects::closePortals);
+      // There is no LISTEN, but pools send this whenever they take a connection back.
+      case SessionStatement.UnlistenAll _ -> "UNLISTEN";
       case SessionStatement.Show _, SessionStatement.Explain _ ->
           throw new IllegalArgumentException("a statement that gives rows is planned");
     };

@@ -268,18 +268,8 @@ public final class SystemFunctions {
                 .map(type ->
                     withTypmod(type, ((Long) call.optional(1).orElse(-1L)).intValue()).sqlName())
                 .orElse("???"));
-    define(
-        "regtypein",
-        BIGINT,
-        List.of(TEXT),
-        1,
-        call ->
-            PgCatalog.TYPES.stream()
-                    .filter(type -> type.sqlName().equals(call.text(0)))
-                    .findFirst()
-                    .orElseGet(() -> Type.named(call.text(0), List.of()))
-                    .oid()
-                + 0L);
+    define("regtypein", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOid);
+    define("to_regtype", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOidIfAny);
     define(
         "regnamespaceout",
         TEXT,
@@ -384,6 +374,22 @@ public final class SystemFunctions {
         : type.kind() == Type.Kind.NUMERIC
             ? new Type(type.kind(), stored >> 16, stored & 0xffff)
             : new Type(type.kind(), stored, -1);
+  }
+
+  private static long typeOid(SystemFunction.Call call) {
+    return PgCatalog.TYPES.stream()
+        .filter(type -> type.sqlName().equals(call.text(0)))
+        .findFirst()
+        .orElseGet(() -> Type.named(call.text(0), List.of()))
+        .oid();
+  }
+
+  private static @Nullable Object typeOidIfAny(SystemFunction.Call call) {
+    try {
+      return typeOid(call);
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   private static long relationOid(SystemFunction.Call call) {

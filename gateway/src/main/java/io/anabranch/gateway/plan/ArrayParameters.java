@@ -81,7 +81,7 @@ final class ArrayParameters {
 
   private static Expr compare(Term.Quantified term, Expr value, List<Expr> elements) {
     if (term.symbol().equals(term.all() ? "<>" : "=")) {
-      Expr member = Typing.in(value, elements);
+      Expr member = Typing.anyOf(value, elements);
       return term.all() ? new Expr.Not(member) : member;
     }
     if (Exprs.walk(value).count() * elements.size() > MOST_TERMS) {

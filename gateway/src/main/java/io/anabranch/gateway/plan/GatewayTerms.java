@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * and types of the system catalogs.
  */
 final class GatewayTerms {
+  private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
+
   private final Names names;
   private final Binder binder;
   private final Slots slots;
@@ -133,14 +136,27 @@ final class GatewayTerms {
           binder.bind(new Term.Cast(cast.operand(), new TypeName("int8", List.of(), false)));
       case "name", "regproc" -> Typing.cast(binder.bind(cast.operand()), Type.TEXT);
       // A name stands for its number, to be compared; a number for its name, to be shown.
-      case "regclass", "regtype", "regnamespace" ->
+      case String type when OBJECT_TYPES.contains(type) ->
           call(
               Term.Call.of(
-                  cast.type().name()
-                      + (binder.bind(cast.operand()).type().isInteger() ? "out" : "in"),
-                  List.of(cast.operand())));
+                  type + (isNumber(cast.operand()) ? "out" : "in"), List.of(cast.operand())));
+      case "text", "varchar" ->
+          cast.operand() instanceof Term.Cast object && findsObject(object)
+              ? binder.bind(new Term.Cast(new Term.Cast(object, object.type()), cast.type()))
+              : null;
       default -> null;
     };
+  }
+
+  /** Returns whether the cast turns an object's name into its number. */
+  private boolean findsObject(Term.Cast cast) {
+    return OBJECT_TYPES.contains(cast.type().name())
+        && !cast.type().array()
+        && !isNumber(cast.operand());
+  }
+
+  private boolean isNumber(Term term) {
+    return binder.bind(term).type().isInteger();
   }
 
   private Expr subquery(Term.Subquery subquery) {

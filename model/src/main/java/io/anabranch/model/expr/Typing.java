@@ -132,16 +132,35 @@ public final class Typing {
     return Casts.keepsBytes(operand.type(), type) ? operand : coerce(operand, type, false);
   }
 
+  /** Builds IN, whose list first takes the type that it has in common with the operand. */
   public static Expr in(Expr operand, List<Expr> candidates) {
+    if (candidates.size() == 1) {
+      return anyOf(operand, candidates);
+    }
+    Kind common = operand.type().kind();
+    for (Expr candidate : candidates) {
+      common =
+          wider(common, candidate.type().kind())
+              .orElseThrow(() -> noOperator("=", List.of(operand, candidate), false));
+    }
+    Kind listed = common == Kind.UNKNOWN ? Kind.TEXT : common;
+    return anyOf(
+        operand,
+        candidates.stream()
+            .map(candidate ->
+                Exprs.columns(candidate).isEmpty() ? comparable(candidate, listed) : candidate)
+            .toList());
+  }
+
+  /** Builds {@code = ANY}, whose elements keep their type whatever the operand's. */
+  public static Expr anyOf(Expr operand, List<Expr> candidates) {
     Kind kind = operand.type().kind();
     for (Expr candidate : candidates) {
       Kind other = candidate.type().kind();
       if (other != Kind.UNKNOWN) {
-        Optional<Kind> common =
-            candidates.size() > 1 && Category.of(other) == Category.NUMBER
-                ? wider(kind, other)
-                : comparedAs(kind, other);
-        kind = common.orElseThrow(() -> noOperator("=", List.of(operand, candidate), false));
+        kind =
+            comparedAs(kind, other)
+                .orElseThrow(() -> noOperator("=", List.of(operand, candidate), false));
       }
     }
     Kind compared = kind == Kind.UNKNOWN ? Kind.TEXT : kind;

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
 public final class Binder {
@@ -106,7 +107,7 @@ public final class Binder {
       case Term.Operator operator ->
           apply(operator.operands(), operands -> Typing.operator(operator.symbol(), operands));
       case Term.Form form -> form(form);
-      case Term.Quantified quantified -> bindOpen(Expansions.quantified(quantified));
+      case Term.Quantified quantified -> quantified(quantified);
       case Term.Call call -> call(call);
       case Term.Cast cast -> {
         Type type = type(cast.type());
@@ -147,6 +148,20 @@ public final class Binder {
       case ROW -> throw SqlException.unsupported("a row value");
       case ARRAY -> throw SqlException.unsupported("an array");
     };
+  }
+
+  private Expr quantified(Term.Quantified term) {
+    List<Term> elements = Expansions.elements(term.array());
+    if (elements.isEmpty()) {
+      return term.all() ? Exprs.TRUE : Exprs.FALSE;
+    }
+    if (term.symbol().equals("=") && !term.all() && !Expansions.isRow(term.value())) {
+      return apply(
+          Stream.concat(Stream.of(term.value()), elements.stream()).toList(),
+          operands -> Typing.anyOf(operands.getFirst(), operands.subList(1, operands.size())));
+    }
+    Term.Form.Kind joined = term.all() ? Term.Form.Kind.AND : Term.Form.Kind.OR;
+    return bindOpen(Expansions.each(term.symbol(), term.value(), elements, joined));
   }
 
   private static Expr is(Expr condition, Expr truth) {

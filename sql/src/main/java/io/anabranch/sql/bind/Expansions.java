@@ -63,26 +63,12 @@ final class Expansions {
         Kind.AND, List.of(compare(strict + "=", left.getFirst(), right.getFirst()), result));
   }
 
-  static Term quantified(Term.Quantified quantified) {
-    List<Term> elements = elements(quantified.array());
-    if (elements.isEmpty()) {
-      return new Term.Truth(quantified.all());
-    }
-    if (quantified.symbol().equals("=") && !quantified.all()) {
-      return new Term.Form(
-          Kind.IN, Stream.concat(Stream.of(quantified.value()), elements.stream()).toList());
-    }
-    return each(
-        quantified.symbol(), quantified.value(), elements, quantified.all() ? Kind.AND : Kind.OR);
-  }
-
-  private static Term each(String symbol, Term value, List<Term> others, Kind joined) {
-
+  static Term each(String symbol, Term value, List<Term> others, Kind joined) {
     return new Term.Form(
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());
   }
 
-  private static List<Term> elements(Term array) {
+  static List<Term> elements(Term array) {
     return switch (array) {
       case Term.Form form when form.kind() == Kind.ARRAY -> form.operands();
       case Term.Text text ->
@@ -94,7 +80,7 @@ final class Expansions {
               .<Term>map(element ->
                   new Term.Cast(element, new TypeName(type.name(), type.modifiers(), false)))
               .toList();
-      case Term.Subquery _ -> throw SqlException.unsupported("a subquery");
+      case Term.Subquery _ -> throw SqlException.unsupported("IN, ANY or ALL with a subquery");
       default ->
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,

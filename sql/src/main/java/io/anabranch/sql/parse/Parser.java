@@ -77,6 +77,10 @@ public final class Parser {
       case "show" -> new SessionParser(in).show();
       case "discard" -> new SessionParser(in).discard();
       case "deallocate" -> new SessionParser(in).deallocate();
+      case String word when word.equals("close") && in.accept("all") ->
+          new SessionStatement.CloseAll();
+      case String word when word.equals("unlisten") && in.accept("*") ->
+          new SessionStatement.UnlistenAll();
       case "explain" -> explain(in);
       case String word when OTHER_STATEMENTS.contains(word) ->
           throw SqlException.unsupported(word.toUpperCase(Locale.ROOT));

@@ -11,6 +11,7 @@ import java.util.Set;
 
 /** Reads the operands of an expression: literals, names, calls and bracketed forms. */
 final class PrimaryParser {
+  private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
   private static final Set<String> CALLED_WITHOUT_PARENTHESES =
       Names.words(
           "current_catalog current_date current_role current_schema current_time current_timestamp current_user localtime localtimestamp session_user user");
@@ -122,7 +123,7 @@ final class PrimaryParser {
     String qualifier = null;
     String name = in.name();
     while (in.accept(".")) {
-      if (qualifier != null && !qualifier.equals("public")) {
+      if (qualifier != null && !SCHEMAS.contains(qualifier)) {
         throw SqlException.unsupported("a column qualified by a schema other than public");
       }
       if (in.accept("*")) {
@@ -134,9 +135,7 @@ final class PrimaryParser {
     if (!in.at("(")) {
       return new Term.Name(qualifier, name);
     }
-    boolean builtIn =
-        qualifier == null
-            || Set.of("pg_catalog", "information_schema", "public").contains(qualifier);
+    boolean builtIn = qualifier == null || SCHEMAS.contains(qualifier);
     return new CallParser(in, terms).call(builtIn ? name : qualifier + "." + name);
   }
 

@@ -45,6 +45,12 @@ public sealed interface SessionStatement extends Statement {
   /** DEALLOCATE of a prepared statement, or of all when there is no name. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
 
+  /** CLOSE ALL. */
+  record CloseAll() implements SessionStatement {}
+
+  /** UNLISTEN of every channel. */
+  record UnlistenAll() implements SessionStatement {}
+
   /** EXPLAIN, without options. */
   record Explain(Statement statement) implements SessionStatement {}
 
