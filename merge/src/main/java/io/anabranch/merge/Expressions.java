@@ -38,11 +38,14 @@ final class Expressions {
    * Returns whether two values for existing rows are the same, which also takes the same time zone.
    */
   static boolean sameValues(Expr first, Expr second) {
-    return alike(first, second)
-        && (Exprs.columns(asWritten(first)).isEmpty() || zones(first).equals(zones(second)));
+    return alike(first, second) && zones(first).equals(zones(second));
   }
 
-  private static List<String> zones(Expr expr) {
+  /** Returns the time zones in which a value is computed from a row's columns. */
+  static List<String> zones(Expr expr) {
+    if (Exprs.columns(asWritten(expr)).isEmpty()) {
+      return List.of();
+    }
     return Exprs.walk(expr)
         .flatMap(node ->
             node instanceof Expr.Pinned pinned

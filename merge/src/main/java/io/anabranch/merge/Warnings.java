@@ -7,7 +7,9 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.TimeZones;
 import io.anabranch.sql.print.SqlPrinter;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,7 @@ final class Warnings {
               case TableChange.Created(Table after) -> duplicates(after, _ -> true);
               case TableChange.Altered altered ->
                   Stream.concat(
-                      lostValues(altered),
+                      Stream.concat(lostValues(altered), localTimes(altered)),
                       duplicates(
                           altered.after(),
                           index -> altered.before().findIndex(index.id()).isEmpty()));
@@ -66,6 +68,20 @@ final class Warnings {
                       + SqlPrinter.expression(value, change.before())
                       + ", and its old values are destroyed.");
         });
+  }
+
+  /** The SQL of a change does not show the time zone of the session that made it. */
+  private static Stream<String> localTimes(TableChange.Altered change) {
+    Map<ColumnId, Expr> values = change.rows().valuesById();
+    return change.after().columns().stream()
+        .flatMap(column ->
+            Stream.ofNullable(values.get(column.id()))
+                .flatMap(value -> Expressions.zones(value).stream())
+                .filter(zone -> !TimeZones.parse(zone).normalized().equals(ZoneOffset.UTC))
+                .distinct()
+                .map(zone ->
+                    "Column %s.%s is computed in time zone %s, not UTC."
+                        .formatted(change.after().name(), column.name(), zone)));
   }
 
   private static Stream<String> duplicates(Table table, Predicate<Index> isNew) {

@@ -170,6 +170,16 @@ class MergeCasesTest {
   }
 
   @Test
+  void namesTheTimeZoneInWhichRowsAreConverted() {
+    String script =
+        "ALTER TABLE items ADD due timestamptz USING timestamp '2024-01-01' + cents * interval '1 day'";
+    assertThat(merge("", script).warnings()).isEmpty();
+    var abroad = new EditContext(context.ids(), Instant.EPOCH, 1, "America/New_York");
+    assertThat(Warnings.about(SchemaEditor.apply(base, script, abroad).change()))
+        .containsExactly("Column items.due is computed in time zone America/New_York, not UTC.");
+  }
+
+  @Test
   void rebuildsOnlyTablesWhoseRowsOrIndexesChange() {
     MergeResult result =
         merge("", "people: RENAME mail TO x; people: ALTER years SET DEFAULT 1; items: ADD x int");
