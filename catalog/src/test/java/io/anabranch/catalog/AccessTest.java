@@ -3,6 +3,7 @@ package io.anabranch.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.ApiClient;
+import io.anabranch.api.BranchList;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem.Kind;
@@ -109,6 +110,16 @@ class AccessTest extends CatalogFixture {
     assertThat(admin.status().nodes())
         .extracting(ClusterStatus.Node::id)
         .containsExactly("production-gateway", "branch-gateway");
+  }
+
+  @Test
+  void aKeyThatIsUsedAgainRepeatsOnlyTheSameCommand() throws Exception {
+    for (String name : List.of("first", "second", "first")) {
+      assertThat(post("/branches/" + name, "").statusCode()).isEqualTo(200);
+    }
+    assertThat(admin.branches().branches())
+        .extracting(BranchList.Entry::name)
+        .containsExactlyInAnyOrder("first", "second");
   }
 
   private String password(String database) {

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import com.google.common.hash.Hashing;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
@@ -190,6 +191,8 @@ public final class ApiService {
             .orElseThrow(
                 () -> new ApiException(Kind.UNAUTHENTICATED, "the token is missing or not valid"));
     Guards.requireName("request id", call.requestId());
-    return new Caller(user, token, call.requestId());
+    // A key that is used again for another command must not pass for a repeat of the first.
+    String target = Hashing.crc32c().hashUnencodedChars(call.method() + call.path()).toString();
+    return new Caller(user, token, call.requestId() + "." + target);
   }
 }
