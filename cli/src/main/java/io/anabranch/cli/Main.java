@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 
@@ -65,6 +66,10 @@ public final class Main {
   }
 
   static int run(String... arguments) {
+    if (arguments.length > 0 && arguments[0].equals("help")) {
+      return run(
+          Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     boolean json = List.of(arguments).contains("--json");
     return commandLine(arguments)
         .setParameterExceptionHandler((mistake, _) -> reportUsage(mistake, json))

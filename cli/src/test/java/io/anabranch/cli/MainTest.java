@@ -35,6 +35,12 @@ class MainTest {
   }
 
   @Test
+  void helpIsAlsoAWord() {
+    assertThat(Main.run("help")).isZero();
+    assertThat(Main.run("help", "branch", "create")).isZero();
+  }
+
+  @Test
   void commonOptionsMayComeAnywhere() {
     for (String text :
         List.of(
