@@ -48,6 +48,8 @@ final class PlantedBugs {
                   changeWrite(
                       write -> with(write, write.slowest(), Outcome.FAILED, null, Map.of()));
           case TRANSACTIONS_ATOMIC -> () -> undo(pausedBranch(), transferIn(pausedBranch()));
+          case COPY_WHOLE_OR_ABSENT ->
+              () -> events.add(new Event.Copy(end.span(), Outcome.UNKNOWN, null, 500, 250));
           case TOTALS_CONSERVED ->
               () ->
                   changeAccount(
@@ -136,7 +138,12 @@ final class PlantedBugs {
               () -> events.add(new Event.PrimaryKey(0, List.of("account", "region")));
           case LEADER_LOSS_IS_BRIEF -> () -> stall("kill production leader", 1000);
           case RESTART_IS_BRIEF -> () -> stall("restart production leader", 100);
-          case RESTART_GIVES_NO_ERROR -> this::failInRestart;
+          case RESTART_GIVES_NO_ERROR -> () -> failTransfer("restart production leader");
+          case IDLE_TRANSACTION_SURVIVES ->
+              () -> {
+                failTransfer("kill production leader");
+                events.add(new Event.Held(0, new Span(0, Long.MAX_VALUE)));
+              };
           case OVERLOAD_REFUSED_CLEARLY ->
               () ->
                   events.add(
@@ -160,8 +167,8 @@ final class PlantedBugs {
     changeWrite(write -> with(write, span, write.outcome(), null, write.positions()));
   }
 
-  private void failInRestart() {
-    events.add(new Event.Fault("restart production leader", "production-1", end.span(), true));
+  private void failTransfer(String fault) {
+    events.add(new Event.Fault(fault, "production-1", end.span(), true));
     Write transfer = lastWrite(write -> write.legs().size() > 1);
     events.add(
         new Write(

@@ -9,6 +9,8 @@ public enum Rule {
   NO_FAILED_WRITE_PRESENT,
   /** A transaction is there on all its shards and tables or on none. */
   TRANSACTIONS_ATOMIC,
+  /** A COPY leaves all its rows if it was acknowledged, none if it failed, and never some. */
+  COPY_WHOLE_OR_ABSENT,
   TOTALS_CONSERVED,
   /** Production's reads and writes of each key fit one order that respects real time. */
   LINEARIZABLE,
@@ -46,6 +48,8 @@ public enum Rule {
   FAILOVER_GIVES_NO_ERROR,
   /** A clean restart of a production replica fails no write, and no read of under ten seconds. */
   RESTART_GIVES_NO_ERROR,
+  /** A transaction that was idle when its leader was lost goes on. */
+  IDLE_TRANSACTION_SURVIVES,
   /** Overload is served slowly or refused as a limit, and past a limit it is refused. */
   OVERLOAD_REFUSED_CLEARLY,
   /** After a crash late in a long copy, most of what it ends with was made before the crash. */

@@ -8,6 +8,7 @@ import io.anabranch.checker.history.Span;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,10 @@ final class ServiceChecks {
   private static final String PLANNED_RESTART = "restart production (leader|follower).*";
   private static final int PLANNED_RESTART_MILLIS = 100;
   private static final int CURSOR_GRACE_MILLIS = 10_000;
+
+  /** A transaction is saved after 200 ms of idleness, and the copy has to reach a follower. */
+  private static final long SAVED_AFTER_MICROS = 300_000;
+
   private static final int DIFFERENCE_FOUND = 4;
 
   /**
@@ -124,6 +129,50 @@ final class ServiceChecks {
         "production was never read at rest");
   }
 
+  void checkCopies() {
+    for (var copy : events.all(Event.Copy.class)) {
+      findings.require(
+          (copy.found() == copy.sent() && copy.outcome() != Event.Outcome.FAILED)
+              || (copy.found() == 0 && copy.outcome() != Event.Outcome.ACKNOWLEDGED),
+          Rule.COPY_WHOLE_OR_ABSENT,
+          copy);
+      Failure failure = copy.failure();
+      if (failure != null) {
+        findings.require(
+            allowed(Event.PRODUCTION, copy.span(), false, failure), Rule.ONLY_ALLOWED_ERRORS, copy);
+        findings.require(!onlyRestarts(copy.span()), Rule.RESTART_GIVES_NO_ERROR, copy);
+      }
+    }
+  }
+
+  void checkIdleTransactions() {
+    for (Write write : idleAtLeaderLoss()) {
+      findings.require(write.failure() == null, Rule.IDLE_TRANSACTION_SURVIVES, write);
+    }
+  }
+
+  /**
+   * Returns the writes that met no swap and one fault, the loss of a leader, and were idle from
+   * well before it until it began to hold others.
+   */
+  List<Write> idleAtLeaderLoss() {
+    var idle = new HashSet<Long>();
+    for (Fault fault : faults) {
+      if (fault.kind().matches(LEADER_LOSS)) {
+        long felt = Math.max(fault.span().start(), longestWrite(fault).start());
+        events.all(Event.Held.class).stream()
+            .filter(held ->
+                held.span().start() < fault.span().start() - SAVED_AFTER_MICROS
+                    && held.span().end() > felt)
+            .forEach(held -> idle.add(held.write()));
+      }
+    }
+    return events.all(Write.class).stream()
+        .filter(write -> idle.contains(write.id()) && !duringSwap(write.span()))
+        .filter(write -> faultsInProduction(write.span()).size() == 1)
+        .toList();
+  }
+
   void checkStalls() {
     List<Event.Hiccup> hiccups = events.all(Event.Hiccup.class);
     for (Write write : calmWrites()) {
@@ -200,11 +249,14 @@ final class ServiceChecks {
   }
 
   private boolean onlyRestarts(Span span) {
-    List<Fault> met =
-        faults.stream()
-            .filter(fault -> fault.inProduction() && fault.span().overlaps(span))
-            .toList();
+    List<Fault> met = faultsInProduction(span);
     return !met.isEmpty() && met.stream().allMatch(fault -> fault.kind().matches(PLANNED_RESTART));
+  }
+
+  private List<Fault> faultsInProduction(Span span) {
+    return faults.stream()
+        .filter(fault -> fault.inProduction() && fault.span().overlaps(span))
+        .toList();
   }
 
   private boolean duringSwap(Span span) {

@@ -26,9 +26,11 @@ public record Verdict(Findings findings, String summary) {
     AftermathChecks.check(events, findings);
     var service = new ServiceChecks(events, findings);
     service.checkErrors();
+    service.checkCopies();
     if (checkStalls) {
       service.checkStalls();
       service.checkPauses();
+      service.checkIdleTransactions();
     }
     return new Verdict(findings, counts(events, service) + pauses(events, service));
   }
@@ -55,6 +57,9 @@ public record Verdict(Findings findings, String summary) {
                 writes.stream()
                     .flatMap(write -> Stream.ofNullable(write.failure()))
                     .map(Event.Failure::sqlState)),
+        "copies: " + tally(events.all(Event.Copy.class).stream().map(Event.Copy::outcome)),
+        "transactions idle at the loss of a leader: "
+            + tally(service.idleAtLeaderLoss().stream().map(Write::outcome)),
         "branch writes: "
             + tally(events.all(Event.OwnWrite.class).stream().map(Event.OwnWrite::outcome)),
         "reads: "

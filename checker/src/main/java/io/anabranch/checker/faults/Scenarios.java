@@ -117,6 +117,16 @@ public final class Scenarios {
           stage.linger();
           stage.network().heal();
         });
+    onEach(
+        List.of(
+            new Role(Side.PRODUCTION, Role.Part.LEADER), new Role(Side.BRANCH, Role.Part.LEADER)),
+        "cut the gateway's link to",
+        (stage, machine) -> {
+          Role gateway = new Role(machine.side(), Role.Part.GATEWAY);
+          stage.network().separate(machine, stage.cluster().find(gateway, stage.random()));
+          stage.linger();
+          stage.network().heal();
+        });
   }
 
   private void addDiskFaults() {

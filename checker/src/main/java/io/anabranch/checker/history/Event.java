@@ -53,6 +53,13 @@ public sealed interface Event {
       Map<Integer, Long> positions)
       implements Event {}
 
+  /** The transaction of a write stood open, and sent nothing. */
+  record Held(long write, Span span) implements Event {}
+
+  /** A COPY into production, and how many of its rows were there some seconds later. */
+  record Copy(Span span, Outcome outcome, @Nullable Failure failure, long sent, long found)
+      implements Event {}
+
   /** A write on a branch, which sets an account's owner to the write's id. */
   record OwnWrite(
       String database,

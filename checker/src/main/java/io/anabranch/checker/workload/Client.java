@@ -49,7 +49,11 @@ final class Client implements AutoCloseable {
       }
       for (Leg leg : legs) {
         tables.apply(session, id, leg, returned);
-        Patience.sleep(holdMillis);
+        if (holdMillis > 0) {
+          long idleSince = Span.now();
+          Patience.sleep(holdMillis);
+          history.add(new Event.Held(id, Span.since(idleSince)));
+        }
       }
       if (!committing) {
         committing = true;

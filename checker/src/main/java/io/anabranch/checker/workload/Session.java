@@ -1,8 +1,10 @@
 package io.anabranch.checker.workload;
 
+import com.google.common.collect.Lists;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Span;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -14,11 +16,14 @@ import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** One client's connection, opened again after it is lost. It belongs to one thread at a time. */
 public final class Session implements AutoCloseable {
   private static final AtomicInteger NUMBERS = new AtomicInteger();
   private static final int FETCH_ROWS = 500;
+  private static final int COPY_PIECES = 10;
   private final URI url;
   private @Nullable Connection connection;
   private int number;
@@ -68,6 +73,27 @@ public final class Session implements AutoCloseable {
 
   public void execute(String sql, Object... values) throws SQLException {
     query(_ -> "", sql, values);
+  }
+
+  /** Runs a COPY, spreading its lines over about so long. */
+  void copy(String sql, List<String> lines, long millis) throws SQLException {
+    CopyIn copy = connection().unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+    try {
+      for (List<String> piece : Lists.partition(lines, Math.ceilDiv(lines.size(), COPY_PIECES))) {
+        byte[] bytes = String.join("", piece).getBytes(StandardCharsets.UTF_8);
+        copy.writeToCopy(bytes, 0, bytes.length);
+        copy.flushCopy();
+        Patience.sleep(millis / COPY_PIECES);
+      }
+      copy.endCopy();
+      lastAnswer = Span.now();
+    } catch (SQLException e) {
+      // The driver does not close a connection that it loses in a COPY.
+      if (copy.isActive() || String.valueOf(e.getSQLState()).startsWith("08")) {
+        connection().abort(Runnable::run);
+      }
+      throw e;
+    }
   }
 
   public void begin() throws SQLException {

@@ -56,6 +56,7 @@ public final class Workload implements AutoCloseable {
       shards = session.positions().size();
       history.add(tables.create(session));
     }
+    var loader = new Loader(url, tables, history, shards);
     clients = new Crew(history);
     control = new Crew(history);
     var random = new SplittableRandom(seed);
@@ -69,6 +70,7 @@ public final class Workload implements AutoCloseable {
       startLongWriter(i, random.split());
     }
     startReaders(random.split());
+    clients.repeat("loader", 0, loader::step, loader::close);
     clients.repeat("hiccup meter", 0, this::measureHiccup, () -> {});
     cycles = new Cycles(commands, tables, history, connect(), random.split());
     control.repeat("cycles", 0, cycles::runOne, cycles::finish);
