@@ -117,11 +117,15 @@ final class Peers {
     try {
       trial.run();
     } catch (IOException | ApiException | UncheckedIOException | CompletionException e) {
-      String failure =
-          "%s on %d cores failed: %s".formatted(system, serverCores.count(), e.getMessage());
-      System.err.println(failure);
-      failures.add(Ascii.truncate(failure.replace('\n', ' '), FAILURE_CHARACTERS, "..."));
+      noteFailure(system, e);
     }
+  }
+
+  private void noteFailure(String what, Exception cause) {
+    String failure =
+        "%s on %d cores failed: %s".formatted(what, serverCores.count(), cause.getMessage());
+    System.err.println(failure);
+    failures.add(Ascii.truncate(failure.replace('\n', ' '), FAILURE_CHARACTERS, "..."));
   }
 
   private void anabranch(int shards, int replicas) throws IOException {
@@ -299,8 +303,12 @@ final class Peers {
     settle(timeline);
   }
 
-  /** A peer's swap cannot be postponed, so long transactions recur until it is done. */
-  private static void jobWithOpenTransactions(
+  /**
+   * A peer's swap cannot be postponed, so long transactions recur until it is done. Either side may
+   * time out on the other's locks, which is reported and does not cost the system its other
+   * figures.
+   */
+  private void jobWithOpenTransactions(
       Timeline timeline, String name, Database database, Runnable work) {
     timeline.run(
         name + OPEN_TRANSACTIONS,
@@ -311,9 +319,17 @@ final class Peers {
           CompletableFuture<Void> job = CompletableFuture.runAsync(work);
           first.finish();
           for (sleepUninterruptibly(GAP); !job.isDone(); sleepUninterruptibly(GAP)) {
-            new OpenTransaction(database).finish();
+            try {
+              new OpenTransaction(database).finish();
+            } catch (ApiException e) {
+              noteFailure("A long transaction beside " + name, e);
+            }
           }
-          job.join();
+          try {
+            job.join();
+          } catch (CompletionException e) {
+            noteFailure(name + OPEN_TRANSACTIONS + ",", e);
+          }
         });
     settle(timeline);
   }

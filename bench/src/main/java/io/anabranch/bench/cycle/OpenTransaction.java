@@ -32,6 +32,7 @@ public final class OpenTransaction {
       session.connection().setAutoCommit(false);
       insert(firstId);
     } catch (SQLException e) {
+      session.close();
       throw Database.failure(e);
     }
     began = System.nanoTime();

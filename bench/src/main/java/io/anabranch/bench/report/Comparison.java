@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 /**
  * The runs of several systems. It prints each in full, and then all in one table.
  *
- * @param failures a line for each run that did not finish
+ * @param failures a line for each run, or part of one, that did not finish
  */
 public record Comparison(List<Entry> systems, List<String> failures) implements Printable {
   private static final int THOUSAND = 1000;
