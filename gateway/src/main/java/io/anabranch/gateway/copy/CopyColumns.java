@@ -46,4 +46,20 @@ final class CopyColumns {
     }
     output.end();
   }
+
+  /** Requires a header line that names the columns, in their order. */
+  static void requireHeader(List<String> columns, List<String> header) {
+    if (header.size() != columns.size()) {
+      throw RecordReader.malformed(
+          "wrong number of fields in header line: got %d, expected %d"
+              .formatted(header.size(), columns.size()));
+    }
+    for (int i = 0; i < columns.size(); i++) {
+      if (!header.get(i).equals(columns.get(i))) {
+        throw RecordReader.malformed(
+            "column name mismatch in header line field %d: got \"%s\", expected \"%s\""
+                .formatted(i + 1, header.get(i), columns.get(i)));
+      }
+    }
+  }
 }

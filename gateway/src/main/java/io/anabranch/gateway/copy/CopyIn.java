@@ -149,7 +149,7 @@ public final class CopyIn {
     Object[] values = new Object[defaults.size()];
     List<Object> row = Arrays.asList(values);
     try {
-      if (records.line == 0 && options.header() && !records.next()) {
+      if (records.line == 0 && options.header() != Copy.Header.NONE && !readHeader(records)) {
         return false;
       }
       while (!batch.isFull() && records.next()) {
@@ -164,6 +164,15 @@ public final class CopyIn {
     } catch (SqlException e) {
       throw located(e, records.line, "");
     }
+  }
+
+  /** Returns false if there is no line at all. */
+  private boolean readHeader(RecordReader records) {
+    boolean found = records.next();
+    if (options.header() == Copy.Header.MATCHED) {
+      CopyColumns.requireHeader(names(), found ? records.texts() : List.of());
+    }
+    return found;
   }
 
   private void parse(RecordReader record, Object[] values) {

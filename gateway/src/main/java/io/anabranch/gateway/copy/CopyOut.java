@@ -80,7 +80,7 @@ public final class CopyOut {
     CopyColumns.announce('H', options, columns.size(), output);
     if (binary) {
       output.begin('d').bytes(BinaryReader.SIGNATURE.array()).int32(0).int32(0).end();
-    } else if (options.header()) {
+    } else if (options.header() != Copy.Header.NONE) {
       writeLine(columns.stream().<Object>map(ResultColumn::name).toList(), true);
     }
     long count = 0;

@@ -4,10 +4,13 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.model.type.Texts;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Splits the data of a COPY into records, whose fields are ranges of one reused buffer. */
 abstract sealed class RecordReader permits LineReader, BinaryReader {
@@ -50,6 +53,14 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
 
   final int end(int field) {
     return ends[field];
+  }
+
+  /** Returns the record's fields as text, with NULL as the empty string. */
+  final List<String> texts() {
+    return IntStream.range(0, fieldCount)
+        .mapToObj(field ->
+            isNull(field) ? "" : Texts.fromUtf8(buffer, start(field), end(field) - start(field)))
+        .toList();
   }
 
   /** Reads past whatever follows an end marker, up to the client's last chunk. */

@@ -134,7 +134,7 @@ final class CopyParser {
         format,
         delimiter,
         nullText,
-        header(),
+        header(loading),
         quote,
         character("escape", quote),
         quoteAll,
@@ -157,12 +157,17 @@ final class CopyParser {
     }
   }
 
-  private boolean header() {
+  private Copy.Header header(boolean loading) {
     return switch (text("header", "false").toLowerCase(Locale.ROOT)) {
-      case "true", "on", "1" -> true;
-      case "false", "off", "0" -> false;
-      case "match" -> throw SqlException.unsupported("HEADER MATCH");
-      default -> throw Tokens.syntaxError("header requires a Boolean value");
+      case "true", "on", "1" -> Copy.Header.PRESENT;
+      case "false", "off", "0" -> Copy.Header.NONE;
+      case "match" -> {
+        if (!loading) {
+          throw SqlException.unsupported("HEADER MATCH in COPY TO");
+        }
+        yield Copy.Header.MATCHED;
+      }
+      default -> throw Tokens.syntaxError("header requires a Boolean value or \"match\"");
     };
   }
 

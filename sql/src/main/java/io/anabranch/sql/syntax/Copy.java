@@ -20,12 +20,19 @@ public sealed interface Copy extends Statement {
     BINARY
   }
 
+  /** Whether the first line holds the columns' names, and whether a load checks them. */
+  enum Header {
+    NONE,
+    PRESENT,
+    MATCHED
+  }
+
   /** The options, checked, with the format's defaults filled in. */
   record Options(
       Format format,
       char delimiter,
       String nullText,
-      boolean header,
+      Header header,
       char quote,
       char escape,
       boolean forceQuoteAll,
