@@ -6,6 +6,12 @@
 #   pull-request.sh close NUMBER             drops the branch
 set -eu
 
+usage() {
+  echo "usage: $0 test NUMBER COMMAND... | merge NUMBER | close NUMBER" >&2
+  exit 2
+}
+
+[ $# -ge 2 ] || usage
 action=$1
 branch="pr-$2"
 shift 2
@@ -19,6 +25,7 @@ drop_if_present() {
 
 case $action in
   test)
+    [ $# -ge 1 ] || usage
     drop_if_present
     anabranch branch create "$branch" --expires 14d
     DATABASE_URL=$(anabranch url "$branch")
@@ -34,7 +41,6 @@ case $action in
     drop_if_present
     ;;
   *)
-    echo "usage: $0 test|merge|close NUMBER [COMMAND...]" >&2
-    exit 2
+    usage
     ;;
 esac

@@ -7,8 +7,13 @@ function fill(element, attributes, children) {
     if (name.startsWith("on")) element[name] = value;
     else if (value !== undefined) element.setAttribute(name, value);
   }
-  element.append(...present(children));
+  element.append(...present(children).map(inOrder));
   return element;
+}
+
+/** A direction mark in a name would make the SQL under review read as other SQL. */
+function inOrder(child) {
+  return typeof child === "string" ? child.replace(/[\u202A-\u202E\u2066-\u2069]/g, "?") : child;
 }
 
 function present(children) {

@@ -1,6 +1,7 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
+import io.anabranch.api.BranchState;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
 import java.time.Duration;
@@ -137,6 +138,12 @@ final class BranchCommand extends Subcommand {
 
   private void printState(ApiClient client, String name) {
     tool.print(
-        client.branchStatus(name), status -> name + " is " + Words.name(status.state()) + ".");
+        client.branchStatus(name),
+        status ->
+            status.state() == BranchState.NEEDS_REBASE
+                ? name
+                    + " is held before a merge that rewrote values.\nNext: anabranch branch rebase "
+                    + name
+                : name + " is " + Words.name(status.state()) + ".");
   }
 }

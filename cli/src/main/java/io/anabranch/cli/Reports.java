@@ -70,7 +70,7 @@ final class Reports {
     String method =
         result.direct()
             ? ""
-            : "Production's log no longer reaches the branch's position, so the mirror was compared with production, and the branch with the mirror.\n";
+            : "Production's rows cannot be taken back to the branch's position, so the mirror was compared with production, and the branch with the mirror.\n";
     if (result.equal()) {
       return method + "Equal: " + Words.count(result.rowsChecked()) + " rows checked.";
     }

@@ -70,9 +70,10 @@ final class Words {
     };
   }
 
-  /** Keeps users' text from moving a terminal's cursor or faking a line. */
+  /** Keeps users' text from moving a terminal's cursor, faking a line or reversing one. */
   static String plain(String text) {
-    return text.replaceAll("\\R", " ").replaceAll("\\p{Cc}", "?");
+    return text.replaceAll("\\R", " ")
+        .replaceAll("[\\p{Cc}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]", "?");
   }
 
   static String plainLines(String text) {

@@ -35,6 +35,11 @@ class MainTest {
   }
 
   @Test
+  void usersTextCannotRearrangeALine() {
+    assertThat(Words.plain("é\n\033[2K" + Character.toString(0x202E) + "b")).isEqualTo("é ?[2K?b");
+  }
+
+  @Test
   void helpIsAlsoAWord() {
     assertThat(Main.run("help")).isZero();
     assertThat(Main.run("help", "branch", "create")).isZero();
