@@ -99,5 +99,30 @@ rows and 8 cores, on otherwise idle machines. The warm-up was 15 s, and 30 s in 
 The spike has shrunk, but waits of 6-10 ms remain all through a merge. We expected a slower builder or a quieter disk to remove
 them. Neither half the speed nor a RAM disk did, and an ALTER in another process on the same cores gives the same p99. In a
 scheduler trace on a busy machine, the threads of a write waited mostly behind each other and the compiler, and seldom behind a
-builder, while a third of the processor time was idle. Our guess is that with fewer idle cores the kernel more often wakes one
-of them on a busy core, where it waits for the 4 ms tick. That is not proven.
+builder, while a third of the processor time was idle.
+
+### Asking the kernel for other treatment
+
+We guessed that a woken thread waits for the 4 ms tick behind one that has not used up its slice. Since Linux 6.12 a thread can ask for a
+shorter slice, which lets it go ahead at once. Runs differ by more than the effect that we were looking for, so a script changed every
+thread's settings twice a second within a run, and the writes were grouped by the setting in force. "Background" is the builder, the
+compiler, the collector's workers and RocksDB's threads. The figures are write p99 in ms.
+
+| Setting | 8 cores: idle | alter | merge | 2-core machines: idle | merge |
+| --- | --- | --- | --- | --- | --- |
+| As shipped | 2.9 | 9.8 | 6.2 | 16 | 40 |
+| Slices of 100 µs, except for the background | 3.2 | 6.1 | 6.2 | 18 | 35 |
+| That, with the background in `SCHED_BATCH` | 3.0 | 7.3 | 6.1 | 34 | 38 |
+| That, with the background in `SCHED_IDLE` | 3.1 | 4.9 | 3.7 | 16 | 33 |
+
+The 8-core columns pool four cold runs of 10 million rows with one replica, 3,000 to 7,600 writes a cell. The others pool two cycles of one
+shard on separate machines at 730 writes/s.
+
+So the guess was mostly wrong: short slices did nothing for the merge. Only the last row reaches 1.25 times idle, and only there. An
+idle-class thread does not count when the kernel looks for a free core, and this kernel is started with an option that packs work onto
+few virtual cores, which would explain waits beside idle processors. That row was not taken. It puts the collector and threads that hold
+RocksDB's locks behind every other process on the machine, so a busy neighbour would turn a gain of 2 ms into stalls of hundreds, against
+promise 2. Held for a whole warm run, it also made the merge take 4.9 s in place of 4.0 and 4.5.
+
+On the 2-core machines the leader is the bottleneck: at 730 writes/s it built in 34 to 50 s what its followers mostly did in 13 to 25. Handing
+leadership to the first follower that finishes should shorten such a merge by about a third. It is not built.
