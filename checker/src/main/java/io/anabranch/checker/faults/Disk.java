@@ -7,8 +7,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -108,11 +110,7 @@ final class Disk {
 
   /** Flips a bit in the written part of each file whose path matches, and returns how many. */
   int damage(String pattern, RandomGenerator random) throws IOException {
-    var matcher = root.getFileSystem().getPathMatcher("glob:" + pattern);
-    List<Path> files;
-    try (Stream<Path> all = Files.walk(data())) {
-      files = all.filter(matcher::matches).sorted().toList();
-    }
+    List<Path> files = matching(pattern);
     for (Path file : files) {
       byte[] bytes = Files.readAllBytes(file);
       int written = bytes.length;
@@ -122,10 +120,37 @@ final class Disk {
       if (written > 0) {
         bytes[random.nextInt(written / 2 + 1)] ^= 1;
       }
-      // A new file, since a snapshot's files are hard links to the store's.
-      Files.move(Files.write(root.resolve("damaged"), bytes), file, StandardCopyOption.ATOMIC_MOVE);
+      rewrite(file, bytes);
     }
     return files.size();
+  }
+
+  /**
+   * Flips one bit deep in the largest file whose path matches, where opening it reads nothing.
+   * Returns how many files that damaged.
+   */
+  int damageLargest(String pattern) throws IOException {
+    Optional<Path> largest =
+        matching(pattern).stream().max(Comparator.comparingLong(file -> file.toFile().length()));
+    if (largest.isEmpty()) {
+      return 0;
+    }
+    byte[] bytes = Files.readAllBytes(largest.get());
+    bytes[bytes.length / 3] ^= 1;
+    rewrite(largest.get(), bytes);
+    return 1;
+  }
+
+  private List<Path> matching(String pattern) throws IOException {
+    var matcher = root.getFileSystem().getPathMatcher("glob:" + pattern);
+    try (Stream<Path> all = Files.walk(data())) {
+      return all.filter(matcher::matches).sorted().toList();
+    }
+  }
+
+  /** Makes a new file, since a snapshot's files are hard links to the store's. */
+  private void rewrite(Path file, byte[] bytes) throws IOException {
+    Files.move(Files.write(root.resolve("damaged"), bytes), file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** The long commit interval keeps the journal from syncing what the node did not. */

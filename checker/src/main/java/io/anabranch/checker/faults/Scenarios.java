@@ -19,6 +19,7 @@ public final class Scenarios {
   private static final String DURABLE_STEPS =
       "seed.(copied|staged|adopted)|store.(imported|sweep)|build.(range-done|ingested|verified)|switch.(ready|armed|decided|swapped)|commit.(prepared|decided)|cut.marked";
 
+  private static final String SEED_FILES = "**/role/**.sst";
   private static final int LEADER_RETURN_MILLIS = 10_000;
 
   private final List<Scenario> all = new ArrayList<>();
@@ -215,17 +216,26 @@ public final class Scenarios {
             SEED_COPIED)) {
       add(
           "damaged snapshot at " + aim,
-          stage ->
-              stage.aim(
-                  aim,
-                  machine -> {
-                    machine.pause();
-                    System.out.println(
-                        "  damaged files: "
-                            + machine.disk().damage("**/role/**.sst", stage.random()));
-                    machine.resume();
-                  }));
+          stage -> spoil(stage, aim, disk -> disk.damage(SEED_FILES, stage.random())));
+      add(
+          "one bad block at " + aim,
+          stage -> spoil(stage, aim, disk -> disk.damageLargest(SEED_FILES)));
     }
+  }
+
+  private interface Damage {
+    /** Returns how many files it damaged. */
+    int to(Disk disk) throws IOException;
+  }
+
+  private static void spoil(Stage stage, Aim aim, Damage damage) throws IOException {
+    stage.aim(
+        aim,
+        machine -> {
+          machine.pause();
+          System.out.println("  damaged files: " + damage.to(machine.disk()));
+          machine.resume();
+        });
   }
 
   private void addLogFaults() {
