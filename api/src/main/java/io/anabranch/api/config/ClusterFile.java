@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
+import com.google.common.base.CharMatcher;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public record ClusterFile(
     @Nullable String dataDir,
     @Nullable List<Node> node) {
   public static final int VERSION = 1;
+  private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
   public static final Size DEFAULT_LOG_RETENTION = Size.megabytes(4096);
   private static final int DEFAULT_PORT = 7410;
   private static final int DEFAULT_SQL_PORT = 5432;
@@ -121,7 +123,8 @@ public record ClusterFile(
 
   public static ClusterFile read(Path file) {
     try {
-      return MAPPER.readValue(Files.readString(file), ClusterFile.class);
+      return MAPPER.readValue(
+          BYTE_ORDER_MARK.trimLeadingFrom(Files.readString(file)), ClusterFile.class);
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + " does not exist");
     } catch (JsonProcessingException e) {

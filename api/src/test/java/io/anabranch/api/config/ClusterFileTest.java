@@ -21,6 +21,13 @@ class ClusterFileTest {
   }
 
   @Test
+  void aFileSavedOnWindowsReadsTheSame() throws IOException {
+    String text = "\uFEFF" + Files.readString(EXAMPLE).replace("\n", "\r\n");
+    assertThat(ClusterFile.read(Files.writeString(folder.resolve("cluster.toml"), text)))
+        .isEqualTo(ClusterFile.read(EXAMPLE));
+  }
+
+  @Test
   void aReplacementKeepsItsZoneAndSurvivesBeingWritten() throws IOException {
     ClusterFile changed =
         ClusterFile.read(EXAMPLE).replacing("production-1", "new.example.com", null);
