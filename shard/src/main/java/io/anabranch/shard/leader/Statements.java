@@ -82,8 +82,9 @@ final class Statements {
 
   CompletableFuture<Answer> execute(Execute request) {
     Step step = request.step();
-    if (step.token() == 0 && transactions.find(step.transaction()) == null) {
-
+    if (step.token() == 0
+        && transactions.find(step.transaction()) == null
+        && !transactions.finished().contains(step.transaction())) {
       transactions.begin(step.transaction(), request.statement().database(), false);
     }
     ShardTransaction transaction = transactions.enter(step);
@@ -128,6 +129,7 @@ final class Statements {
   }
 
   CompletableFuture<Done> rollback(StatementRequests.Rollback request) {
+    transactions.finished().add(request.transaction());
     ShardTransaction transaction = transactions.find(request.transaction());
     if (transaction != null && transaction.stage == Stage.OPEN) {
       transactions.end(transaction);

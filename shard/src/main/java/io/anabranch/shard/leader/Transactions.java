@@ -52,6 +52,7 @@ final class Transactions {
   private final Compiler compiler = new Compiler();
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
   private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
+  private final Finished finished = new Finished();
   private long lastToken;
 
   Transactions(Term term) {
@@ -98,6 +99,10 @@ final class Transactions {
 
   UnappliedRows unapplied() {
     return unapplied;
+  }
+
+  Finished finished() {
+    return finished;
   }
 
   Compiler compiler() {
@@ -189,6 +194,7 @@ final class Transactions {
     if (transaction.stage == Stage.LOGGED) {
       // Its commit or its prepare has erased the copy.
       transaction.copy = null;
+      finished.add(transaction.id);
     }
     transaction.stage = Stage.ENDED;
     all.remove(transaction.id);
@@ -338,7 +344,6 @@ final class Transactions {
   }
 
   private void free(ShardTransaction transaction) {
-
     locks.stopWaiting(transaction);
     locks.releaseLatest(transaction, 0);
     transaction.writes.clear();

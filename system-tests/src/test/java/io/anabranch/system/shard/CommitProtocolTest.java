@@ -8,10 +8,12 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +24,9 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +49,32 @@ class CommitProtocolTest extends ShardsTest {
 
     assertThat(update.join()).containsExactly("11");
     assertThat(t.get(0, 1).rows(other)).containsExactly("1|11");
+  }
+
+  @Test
+  void aStatementThatArrivesAfterItsTransactionHasEndedIsRefused() {
+    var sent = new AtomicReference<Execute>();
+    Session watched =
+        shards
+            .watchedGateway(
+                new NodeId("watched"),
+                request -> {
+                  if (request instanceof Execute execute) {
+                    sent.set(execute);
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session();
+    Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
+    for (Consumer<Transaction> end :
+        List.<Consumer<Transaction>>of(Transaction::commit, Transaction::rollback)) {
+      Transaction transaction = watched.begin();
+      t.set(0, 1, "v", "v + 1").count(transaction);
+      end.accept(transaction);
+
+      assertThat(stateOf(() -> late.ask(0, sent.get()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+      assertThat(t.lock(0, 1).rows(session)).containsExactly("1|11");
+    }
   }
 
   @Test

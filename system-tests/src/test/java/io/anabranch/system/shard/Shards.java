@@ -2,6 +2,7 @@ package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.branching.production.LogRetention;
@@ -40,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -80,6 +82,21 @@ final class Shards implements AutoCloseable {
 
   ClusterClient gateway(NodeId id) {
     return new ClusterClient(router(id, NodeKind.PRODUCTION_GATEWAY), scheduler);
+  }
+
+  /** Returns a gateway that shows each request that it sends. */
+  ClusterClient watchedGateway(NodeId id, Consumer<Request<?>> watcher) {
+    Transport real = network.join(id, NodeKind.PRODUCTION_GATEWAY);
+    Transport watched =
+        Reflection.newProxy(
+            Transport.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("call")) {
+                watcher.accept((Request<?>) arguments[2]);
+              }
+              return method.invoke(real, arguments);
+            });
+    return new ClusterClient(new Router(watched, scheduler, replicas), scheduler);
   }
 
   Router router(NodeId id, NodeKind kind) {
