@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
 
 /**
  * Another store's checkpoint, opened through a private copy so that the folder itself never
@@ -79,6 +80,8 @@ final class RocksDonor implements Store.Donor {
 
   @Override
   public void stage(Map<TreeId, TreeId> trees) {
+    // Every replica takes these same files, so none would have a good copy of a bad block.
+    rocks.run(RocksDB::verifyChecksum);
     Map<Long, Long> families = new HashMap<>();
     try (View view = rocks.view()) {
       Writes writes = new Writes(target);

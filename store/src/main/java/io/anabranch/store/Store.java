@@ -66,7 +66,8 @@ public interface Store extends StoreReader, AutoCloseable {
 
     /**
      * Takes complete trees, without copying rows, and durably holds them under new ids (the map's
-     * values) until a reshape names those ids or {@link Store#discardStaged} is called. Blocks.
+     * values) until a reshape names those ids or {@link Store#discardStaged} is called. It takes
+     * nothing if any block is damaged. Blocks.
      */
     void stage(Map<TreeId, TreeId> trees);
 

@@ -371,6 +371,23 @@ class StoreTest {
             StoreException.class, e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
   }
 
+  @Test
+  void nothingIsTakenFromACheckpointWithADamagedRow() {
+    load(3000);
+    Path export = folder.resolve("export");
+    replica.store.export(export, List.of());
+    damage(
+        Collections.max(tables(export), Comparator.comparingLong(file -> file.toFile().length())));
+    try (Replica mirror = new Replica(folder.resolve("mirror"));
+        Store.Donor donor = mirror.store.openDonor(export)) {
+      assertThatThrownBy(() -> donor.stage(Map.of(ROOT, ROOT)))
+          .isInstanceOfSatisfying(
+              StoreException.class,
+              e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
+      assertThat(mirror.store.staged()).isEmpty();
+    }
+  }
+
   private static void damage(Path file) {
     try (var open = new RandomAccessFile(file.toFile(), "rw")) {
       open.seek(20);

@@ -161,10 +161,12 @@ public final class Feeder {
   }
 
   private void seed(View view) {
-    if (view.mirror().seed() != null) {
-      production.release(view.mirror().seed().checkpoint());
+    MirrorState.Seed failed = view.mirror().seed();
+    if (failed != null) {
+      production.release(failed.checkpoint());
     }
-    FeedRequests.Checkpoint checkpoint = production.leaseCheckpoint();
+    FeedRequests.Checkpoint checkpoint =
+        production.leaseCheckpoint(failed == null ? null : failed.checkpoint().holder());
     long bytes = checkpoint.manifest().totalBytes();
     if (host.onLoop(view.store()::freeDiskBytes) < bytes + DISK_RESERVE_BYTES) {
       production.release(checkpoint);

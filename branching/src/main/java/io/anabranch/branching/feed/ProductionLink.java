@@ -15,7 +15,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A branch shard's read-only line to its production shard. Its methods wait, so they are not for a
@@ -96,21 +98,25 @@ public final class ProductionLink {
 
   /**
    * Takes a checkpoint on a follower if one is current, so that the leader does not feel the copy.
+   * A replica whose files could not be used before is asked last, since they may be damaged.
    */
-  FeedRequests.Checkpoint leaseCheckpoint() {
+  FeedRequests.Checkpoint leaseCheckpoint(@Nullable NodeId failed) {
     long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
     NodeId leader = router.leader(shard);
-    List<NodeId> followers = new ArrayList<>(replicas);
-    followers.remove(leader);
-    Collections.shuffle(followers, scheduler.random());
-    for (NodeId follower : followers) {
+    List<NodeId> order = new ArrayList<>(replicas);
+    Collections.shuffle(order, scheduler.random());
+    order.sort(
+        Comparator.<NodeId, Boolean>comparing(replica -> replica.equals(failed))
+            .thenComparing(leader::equals));
+    NodeId last = order.removeLast();
+    for (NodeId replica : order) {
       try {
-        return lease(follower, position);
+        return lease(replica, position);
       } catch (CallException _) {
         // Any other replica serves as well.
       }
     }
-    return lease(leader, position);
+    return lease(last, position);
   }
 
   private FeedRequests.Checkpoint lease(NodeId replica, long position) {

@@ -260,7 +260,11 @@ public final class SeedCopier implements AutoCloseable {
 
     private void failed(RuntimeException cause) {
       if (failure == null) {
-        LOG.warn("Shard {} cannot copy its seed: {}", host.shard(), cause.toString());
+        LOG.warn(
+            "Shard {} cannot copy its seed from {}: {}",
+            host.shard(),
+            seed.checkpoint().holder(),
+            cause.toString());
       }
       failure = "cannot copy production's files: " + cause.getMessage();
       if (dueGeneration == seed.generation()) {

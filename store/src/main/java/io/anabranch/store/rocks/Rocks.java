@@ -160,7 +160,7 @@ public final class Rocks implements AutoCloseable {
     }
   }
 
-  void run(Action action) {
+  public void run(Action action) {
     call(db -> {
       action.run(db);
       return true;
