@@ -33,6 +33,9 @@ final class ServiceChecks {
    */
   private static final Set<String> FAULT_CLASSES = Set.of("08", "40", "53", "55", "57", "58");
 
+  /** What the gateway answers once it stops trying a shard. */
+  private static final Set<String> GIVING_UP = Set.of("40003", "57P03");
+
   /** The gateway tries for 20 seconds, and may skip a last attempt that would not fit. */
   private static final long RETRY_MILLIS = 19_000;
 
@@ -232,7 +235,8 @@ final class ServiceChecks {
 
   private boolean allowed(String database, Span span, boolean inTransaction, Failure failure) {
     if (duringFault(span, database.equals(Event.PRODUCTION))) {
-      return FAULT_CLASSES.stream().anyMatch(failure.sqlState()::startsWith);
+      return FAULT_CLASSES.stream().anyMatch(failure.sqlState()::startsWith)
+          && (!GIVING_UP.contains(failure.sqlState()) || span.millis() >= RETRY_MILLIS);
     }
     return inTransaction && failure.sqlState().equals("40001") && duringSwap(span);
   }
