@@ -266,6 +266,7 @@ final class Peers {
               dataset.parts(),
               settings.threads,
               done -> progress.update("load MySQL", done, dataset.rows(), Operation.Unit.ROWS));
+      database.execute("ANALYZE TABLE " + Dataset.MAIN_TABLE);
       Timeline timeline = new Timeline(phase -> progress.update(phase, 0, 0, Operation.Unit.ROWS));
       Report.Slice load =
           Run.traffic(

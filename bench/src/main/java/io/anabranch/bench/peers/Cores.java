@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 public record Cores(String list) {
   public static final Cores ALL = new Cores("");
 
+  private static final int ATTEMPTS = 5;
   private static final String RANGE = "\\d{1,4}(-\\d{1,4})?";
 
   public Cores {
@@ -32,10 +33,20 @@ public record Cores(String list) {
 
   /** Moves this process here, and with it the processes that it starts from now on. */
   public void enter() {
-    if (!list.isEmpty()) {
-      Programs.run(
-          new ProcessBuilder(
-              "taskset", "-a", "-p", "-c", list, Long.toString(ProcessHandle.current().pid())));
+    if (list.isEmpty()) {
+      return;
+    }
+    String pid = Long.toString(ProcessHandle.current().pid());
+    for (int attempt = 1; ; attempt++) {
+      try {
+        Programs.run(new ProcessBuilder("taskset", "-a", "-p", "-c", list, pid));
+        return;
+      } catch (ApiException e) {
+        // taskset gives up if one of our threads ends while it goes through them.
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+      }
     }
   }
 }

@@ -46,6 +46,8 @@ public final class MysqlServer implements AutoCloseable {
         bind_address=127.0.0.1
         port=%3$d
         loose_mysqlx=OFF
+        # pt-online-schema-change cannot read the newer format, and then copies all rows in one chunk.
+        loose_explain_format=TRADITIONAL
         local_infile=ON
         max_connections=1000
         innodb_buffer_pool_size=8G
