@@ -10,8 +10,11 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
+import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,12 +28,16 @@ public final class ClusterClient {
 
   private static final int DATABASES_CACHED = 1024;
 
+  /** Well within the ten minutes for which a shard remembers outcomes. */
+  private static final Duration SEEN_LIFE = Duration.ofMinutes(1);
+
   private final Router router;
   private final Scheduler scheduler;
   private final Slots slots;
   private final KeepAlives keepAlives;
   private final AtomicLong cutId = new AtomicLong();
   private final AtomicLongArray logIndexes;
+  private final AtomicLongArray staleAtNanos;
   private final Map<DatabaseId, DatabaseClient> databases =
       CacheBuilder.newBuilder()
           .maximumSize(DATABASES_CACHED)
@@ -43,6 +50,9 @@ public final class ClusterClient {
     this.slots = new Slots(scheduler.random().nextLong());
     this.keepAlives = new KeepAlives(router, scheduler);
     this.logIndexes = new AtomicLongArray(router.shardCount());
+    long[] now = new long[router.shardCount()];
+    Arrays.fill(now, scheduler.nanos());
+    this.staleAtNanos = new AtomicLongArray(now);
   }
 
   public int shardCount() {
@@ -92,7 +102,14 @@ public final class ClusterClient {
     }
   }
 
+  /**
+   * Returns what a commit must carry, and asks the shard first if that is old. With an old index
+   * the shard could not tell a repeated request from one whose outcome it has forgotten.
+   */
   Seen seen(int shard) {
+    if (scheduler.nanos() - staleAtNanos.get(shard) >= 0) {
+      saw(shard, await(router.call(shard, new ReadSeen())));
+    }
     return new Seen(cutId.get(), logIndexes.get(shard));
   }
 
@@ -101,6 +118,7 @@ public final class ClusterClient {
       cutId.accumulateAndGet(seen.cutId(), Math::max);
     }
     logIndexes.accumulateAndGet(shard, seen.logIndex(), Math::max);
+    staleAtNanos.set(shard, scheduler.nanos() + SEEN_LIFE.toNanos());
   }
 
   Router router() {

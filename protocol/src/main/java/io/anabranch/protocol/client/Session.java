@@ -107,11 +107,12 @@ public final class Session {
   }
 
   private Result autocommit(Plan plan, int shard, Arguments arguments) {
+    Seen seen = cluster.seen(shard);
     TransactionId id = cluster.slots().take();
     Answer answer;
     cancellation.watch(id, List.of(shard));
     try {
-      answer = awaitAutocommit(id, shard, statement(plan, arguments));
+      answer = awaitAutocommit(id, shard, statement(plan, arguments), seen);
     } finally {
       cancellation.unwatch();
     }
@@ -122,10 +123,9 @@ public final class Session {
     return Result.of(plan, List.of(database.pageOf(shard, answer.reply())));
   }
 
-  private Answer awaitAutocommit(TransactionId id, int shard, Statement statement) {
+  private Answer awaitAutocommit(TransactionId id, int shard, Statement statement, Seen seen) {
     var repeated = new AtomicBoolean();
     boolean started = false;
-    Seen seen = cluster.seen(shard);
     while (true) {
       Seen seenAtFirst = seen;
       Answer answer =

@@ -62,6 +62,9 @@ public final class StatementRequests {
    */
   public record Seen(long cutId, long logIndex) {}
 
+  /** Asks where a shard stands, for a gateway that has not heard from it lately. */
+  public record ReadSeen() implements Request<Seen> {}
+
   /** A reply, the transaction's token, and the position if the statement committed. */
   public record Answer(Reply reply, long token, long position, Seen seen) {}
 

@@ -96,6 +96,7 @@ public final class LeaderEndpoints {
         StatementRequests.KeepAlive.class,
         gateways,
         (leader, request) -> leader.statements.keepAlive(request));
+    serveAtOnce(StatementRequests.ReadSeen.class, gateways, (leader, _) -> leader.cuts.seen());
     serve(ShardRequests.Lease.class, gateways, LeaderEndpoints::lease);
     read(ShardRequests.ReadNotice.class, gateways, (term, _) -> term.state().notice());
     read(

@@ -13,7 +13,9 @@ import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +77,31 @@ class CommitProtocolTest extends ShardsTest {
       assertThat(stateOf(() -> late.ask(0, sent.get()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
       assertThat(t.lock(0, 1).rows(session)).containsExactly("1|11");
     }
+  }
+
+  @Test
+  void aNewGatewaysFirstWriteCarriesARecentIndexSoThatItCanBeRepeated() {
+    var sent = new AtomicReference<Autocommit>();
+    Session fresh =
+        shards
+            .watchedGateway(
+                new NodeId("watched"),
+                request -> {
+                  if (request instanceof Autocommit autocommit) {
+                    sent.compareAndSet(null, autocommit);
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session();
+    long before =
+        shards
+            .router(new NodeId("other"), NodeKind.PRODUCTION_GATEWAY)
+            .ask(0, new ReadSeen())
+            .logIndex();
+    t.set(0, 1, "v", "v + 1").count(fresh);
+
+    assertThat(before).isPositive();
+    assertThat(sent.get().seen().logIndex()).isGreaterThanOrEqualTo(before);
   }
 
   @Test
