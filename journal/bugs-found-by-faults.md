@@ -24,10 +24,22 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | `branch rebase` refused for ever, with a duplicate key for each of the branch's own rows | None: a merge changed the primary key and rewrote values | The branch was held before that merge. It hid the production rows that it had replaced by their old keys, and looked for collisions among rows with the new ones. | They stay hidden across the new key |
 | A gateway stood still for 23 s and dropped connections with no error | 100 connections sent 4 MB rows to a gateway of 768 MB | Copies of large messages were not counted, and filled the heap | They wait up to 10 s for room, and then get `53200` |
 | A 333 MB seed was copied again in full, twice out of two | Power loss on the branch cluster once the copy was complete | The start of the seed was only in the Raft log. After the restart, the sweep of leftovers ran before the log was replayed, knew of no seed, and deleted the copy. | The store is flushed before the copy starts. 333 of 334 MB were then kept. |
+| Writes waited for as long as the fault lasted, up to 4.9 s | One cut link, or one frozen thread in a leader | Raft's heartbeats still flowed, so nothing replaced the leader | [A detour by way of a follower, and a handover when the loop is stuck](short-outages.md) |
+| A running query failed with `40001` | Clean restart of its node | No other replica has its snapshot | It gets 10 s to finish after the handover |
+| One row stayed locked for 5 s, and seven of eight clients queued behind it | The cut link between a gateway and a leader healed | A transaction's first statement went into the cut link, was sent again by the detour, and committed. TCP then delivered the first copy, which began the transaction anew with nobody to end it. | The leader remembers which transactions have ended. 14 more cuts held writes for 359 to 385 ms. |
+| A branch shard lost all three replicas, and stayed down | One flipped bit in the checkpoint that production lent for a seed | A transfer's checksums cover only the wire, and adopting a file reads few of its blocks. All three replicas took the bad block, met it in the next build and discarded their state, which left none to fetch from. | Every block is checked before a seed is adopted, and a failed seed turns to another replica |
+| `40003`, "no longer remembers it", after as little as 175 ms, 12 times | A gateway had just started, on shards that had run for over 10 minutes | A request says how far the shard's log had come before it was first sent. A new gateway said 0, so when it sent a write again, the shard could not rule out a receipt that it had dropped. | A gateway that has not heard from a shard for a minute first asks where it stands |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
-test of a single failover reaches. The last three each showed in the first runs of a new kind of check, after more than 600
+test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
 faults had passed without them: more kinds of work found more than more faults did.
+
+The last two broke no rule in the run of 562 faults that showed them. One was in the nodes' logs, where two replicas discarded their
+state although only the third had been damaged. That fault flipped a bit in every file, so some damage always showed on opening;
+a single bit in one file then brought the shard down. The other was in a list of all errors by message and fault.
+
+One stall of that run is unexplained. After a gateway's isolation ended, two rows stayed locked for 5.3 s with no client holding them.
+It looks like the late first statement, but the history shows none that was sent twice.
 
 ## In the checker
 
@@ -38,6 +50,11 @@ faults had passed without them: more kinds of work found more than more faults d
 - **It was stricter than the interface.** It allowed `40001` in an open transaction only during a fault or a swap, but the
   return of a leader ends open transactions too. For a while it allowed that error for 15 s after a fault. The excuse hid a
   real cost, and went once leaders carried open transactions over.
+- **It allowed a whole class of errors.** During a fault any SQLSTATE of class `40` passed, though the docs give `40003` only after 20 s.
+  It now requires that wait, and finds all 12 early ones in the same history.
+- **Its seven lanes cannot judge time.** On 32 cores they ran at a median load of 144, and an ordinary write took 23 to 42 ms. On
+  `44b2f44`, 4,235 of 1.03 million writes that met no fault took over 300 ms, most of them outside any merge. 8 losses of a leader took
+  over 1 s, up to 1,359 ms, and all 20 clean restarts took 365 to 1,620 ms. The suite stays as it is, and time is also measured with two lanes.
 - **It misdated lost connections.** An idle connection learns of its gateway's death at its next use, after the fault has
   ended. The error now dates from that connection's last answer.
 - **TLS made it too slow.** With ordinary addresses in the namespaces, each command spent about 2 s of CPU, and on a busy
@@ -60,3 +77,12 @@ is now asked of the final files.
 `kill -9` keeps the page cache, so it cannot find a missing sync. Each node therefore has an ext4 image, mounted through a
 loop device. Its unsynced writes sit in the cache above the device, so a copy of the image holds what a power cut would
 leave. With the log's sync removed, one such cut lost production's tables, which shows that the writes are really dropped.
+
+## The first run on separate machines
+
+Commit `4b7240c` ran on 7 machines with 4 shards for 330 s, at 794 writes/s a shard, through 12 merges and 9 faults: power loss, isolation
+and an empty disk. 1,053,857 writes were acknowledged and 11 failed with `40001`. Every rule on data held. The longest write took 777 and
+480 ms when a leader lost power, and 664 and 606 ms when one was isolated.
+
+`NO_WRITE_BLOCKED` was broken 208 times, with writes of up to 702 ms, in the first 40 s of load on cold JVMs. That was before `0109fae`
+[took the compiler out of the way](jvm-pauses-and-cold-starts.md#the-compiler).
