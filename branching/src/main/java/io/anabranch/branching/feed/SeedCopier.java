@@ -4,6 +4,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.support.Checkpoints;
+import io.anabranch.branching.support.Leases;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -37,8 +38,10 @@ public final class SeedCopier implements AutoCloseable {
   private static final Duration NEIGHBOUR_STALL = Duration.ofSeconds(5);
   private static final Duration RETRY = Duration.ofMillis(500);
 
-  /** How long the files stay after the seed, for a replica that is still copying. */
+  /** After the seed, its files stay until no slower replica has read them for this long. */
   private static final Duration LINGER = Duration.ofSeconds(20);
+
+  private static final int MAX_LINGERING = 2;
 
   private final ShardHost host;
   private final Path root;
@@ -47,6 +50,7 @@ public final class SeedCopier implements AutoCloseable {
   private final FileTransfer transfer;
   private final Transport.Registration serving;
   private final Map<String, Path> folders = new ConcurrentHashMap<>();
+  private final Leases<String, String> lingering;
   private @Nullable Copy copy;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
   private boolean swept;
@@ -60,10 +64,14 @@ public final class SeedCopier implements AutoCloseable {
     peers = replicas.stream().filter(replica -> !replica.equals(transport.self())).toList();
     transfer =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard());
+    lingering = new Leases<>(host, LINGER, MAX_LINGERING, this::retire);
     serving =
         transfer.serve(
             Set.of(NodeKind.BRANCH_SHARD),
-            id -> Optional.ofNullable(folders.get(id)).map(FileTransfer::finishedFiles));
+            id -> {
+              lingering.use(id);
+              return Optional.ofNullable(folders.get(id)).map(FileTransfer::finishedFiles);
+            });
   }
 
   /** Starts or stops copying, to match the replicated state. For the loop. */
@@ -107,17 +115,15 @@ public final class SeedCopier implements AutoCloseable {
     old.fetch.cancel(false);
     copy = null;
     lastTask = lastTask.thenCompose(_ -> discardStaged(old.store));
-    host.loop()
-        .schedule(
-            LINGER,
-            () -> {
-              if (copy == null || !copy.id().equals(old.id())) {
-                folders.remove(old.id());
-                Checkpoints.retire(root.resolve(old.id()), host.scheduler());
-                host.scheduler()
-                    .offload(() -> delete(FileTransfer.partial(root.resolve(old.id()))));
-              }
-            });
+    lingering.grant(old.id(), old.id());
+  }
+
+  private void retire(String id) {
+    if (copy == null || !copy.id().equals(id)) {
+      folders.remove(id);
+      Checkpoints.retire(root.resolve(id), host.scheduler());
+      host.scheduler().offload(() -> delete(FileTransfer.partial(root.resolve(id))));
+    }
   }
 
   /** Removes what a crash left behind. */

@@ -15,13 +15,19 @@ public final class Leases<K, V> implements AutoCloseable {
   private record Lease<V>(V value, long renewedAtNanos) {}
 
   private final ShardHost host;
+  private final Duration term;
   private final int capacity;
   private final Consumer<V> free;
   private final LinkedHashMap<K, Lease<V>> leases = new LinkedHashMap<>();
 
   /** Past the capacity, the lease that was used longest ago is lost. */
   public Leases(ShardHost host, int capacity, Consumer<V> free) {
+    this(host, TERM, capacity, free);
+  }
+
+  public Leases(ShardHost host, Duration term, int capacity, Consumer<V> free) {
     this.host = host;
+    this.term = term;
     this.capacity = capacity;
     this.free = free;
   }
@@ -54,7 +60,7 @@ public final class Leases<K, V> implements AutoCloseable {
     Duration left =
         lease == null
             ? Duration.ZERO
-            : TERM.minusNanos(host.scheduler().nanos() - lease.renewedAtNanos());
+            : term.minusNanos(host.scheduler().nanos() - lease.renewedAtNanos());
     if (left.isPositive()) {
       host.loop().schedule(left, () -> expire(key));
     } else {
