@@ -37,6 +37,17 @@ class SwitchProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aRestartedShardStillReportsTheRowsThatItBuilt() {
+    shards.build(WIDEN);
+    shards.replicas(1).forEach(shards::stop);
+    shards.replicas(1).forEach(shards::start);
+    shards.until(() -> shards.phases().stream().allMatch(Phase.READY::equals));
+
+    assertThat(shards.progress())
+        .allMatch(shard -> shard.rowsCopied() == 2 && shard.rowsTotal() == 2);
+  }
+
+  @Test
   void aLateDuplicateStandsAndBlocksTheSwitchUntilItIsFixed() {
     shards.build(UNIQUE);
     t.insert(1, 3, 10).count(session);
