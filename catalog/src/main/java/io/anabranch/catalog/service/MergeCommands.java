@@ -14,6 +14,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
@@ -37,6 +38,11 @@ final class MergeCommands {
     Branch branch = Guards.startedBranch(state, name);
     if (state.latestMerge(branch.id()).filter(Merge::isUnderWay).isPresent()) {
       return;
+    }
+    Switch change = state.switches().get(branch.id());
+    if (change != null && change.openAttempt() != 0) {
+      // Its shards may show the new schema already, and the diff would lack it.
+      throw new ApiException(Kind.UNAVAILABLE, "branch " + name + " is switching its schema");
     }
     try {
       open(caller, branch, MergePlanner.plan(leader, state, branch).proposal(), null);
