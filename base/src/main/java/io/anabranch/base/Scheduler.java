@@ -18,6 +18,11 @@ public interface Scheduler {
 
   RandomGenerator random();
 
+  /** Returns how busy the machine's processors have just been, from 0 to 1. It may block. */
+  default double processorLoad() {
+    return 0;
+  }
+
   /** Starts a loop. A task that throws has broken an invariant and stops the process. */
   Loop loop(String name);
 
