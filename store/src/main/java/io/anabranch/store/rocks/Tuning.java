@@ -37,11 +37,6 @@ public final class Tuning implements AutoCloseable {
   public Tuning(long cacheBytes, long writeBufferBytes, boolean repeatable) {
     this.repeatable = repeatable;
     this.writeBufferBytes = writeBufferBytes;
-    if (repeatable) {
-      // Simulations run side by side, and would all queue for the process's one flush thread.
-      Env.getDefault()
-          .setBackgroundThreads(Runtime.getRuntime().availableProcessors(), Priority.HIGH);
-    }
     // This cache takes no locks, so a builder thread that loses its processor holds up no reader.
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
     BlockBasedTableConfig filtered =
