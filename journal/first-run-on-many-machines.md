@@ -1,6 +1,16 @@
 # What 64 machines showed
 
-The figures are in [docs/scale.md](../docs/scale.md). Everything before this run had shared one machine.
+Everything before this run had shared one machine. It had 12 shards, 375 million rows, 3,750 writes/s and 25 branches, at `a007f60`, with
+a two-core machine for each production replica. No row was wrong. [The full size](forty-eight-shards.md) came later.
+
+| Phase | Seconds | Write p99, ms | Slowest write, ms |
+| --- | --- | --- | --- |
+| Idle | 15 | 20.5 | 129 |
+| First branch | 41 | 20.0 | 69 |
+| Alter | 101 | 19.3 | 369 |
+| Merge | 344 | 25.6 | 508 |
+| Swap | 0.55 | 50.2 | 95 |
+| The 10 s after | 10.6 | 69.1 | 229 |
 
 ## Found
 
@@ -17,8 +27,6 @@ The figures are in [docs/scale.md](../docs/scale.md). Everything before this run
 - **The worst p99 came after the swap**, not during the build, and reads suffered as much as writes. Deleting the old table
   took just those ten seconds. Deletion is slower since.
 
-None of these fixes has been measured on many machines.
-
 ## The copy
 
 Each branch replica copies the seed from the one before it, file by file, so production sends it once. With 60 MB/s between
@@ -29,7 +37,3 @@ machines, three replicas reading 1.58 GB from one source would need 79 s at best
 A first run of the checker under real power loss ended with half of production down. The product was not at fault: the script
 that restarts nodes looked for the old process id, found a killed process that was not reaped yet, and started nothing. It now
 looks at the command line.
-
-## Why not 48 shards
-
-Clusters of 244, 208 and 108 machines were asked for, and none could be had.
