@@ -42,7 +42,7 @@ public final class Families {
         : Long.parseLong(new String(name, StandardCharsets.UTF_8));
   }
 
-  ColumnFamilyHandle handle(long family) {
+  public ColumnFamilyHandle handle(long family) {
     ColumnFamilyHandle handle = handles.get(family);
     if (handle == null) {
       throw Failures.damaged("column family " + family + " is missing");

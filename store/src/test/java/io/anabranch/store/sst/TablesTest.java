@@ -151,6 +151,10 @@ class TablesTest {
   @ValueSource(ints = {1, 2, 3})
   void aScanOfFilesSeesWhatRocksDbSeesAtEachMoment(int seed) {
     RandomGenerator random = new SplittableRandom(seed);
+    // A compaction ignores a snapshot at sequence 0. A store has always written before it ingests.
+    Writes first = new Writes(rocks);
+    first.set(Space.META, Bytes.EMPTY, Bytes.EMPTY);
+    first.commit();
     rocks.families().ingest(space.family(), List.of(write(entries(random, 20_000), true)));
     List<View> views = new ArrayList<>(List.of(rocks.view()));
     for (int round = 0; round < 16; round++) {
@@ -162,6 +166,7 @@ class TablesTest {
     }
     rocks.families().flush();
     List<TableFile> files = link();
+    rocks.run(db -> db.compactRange(rocks.families().handle(space.family())));
     for (View view : views) {
       Bytes from = key(random);
       Bytes to = Collections.max(List.of(from, key(random)));
