@@ -38,7 +38,10 @@ The last two broke no rule in the run of 562 faults that showed them. One was in
 state although only the third had been damaged. That fault flipped a bit in every file, so some damage always showed on opening;
 a single bit in one file then brought the shard down. The other was in a list of all errors by message and fault.
 
-One stall of that run is unexplained. After a gateway's isolation ended, two rows stayed locked for 5.3 s with no client holding them.
+The [simulation](../docs/simulation.md) found one more, at seed 1072. A branch's shards could show an edit that the catalog had not
+recorded yet, and a merge request then opened a merge without it. The catalog now answers "unavailable" to a request while its branch is switching schema.
+
+One stall of the run of 562 faults is unexplained. After a gateway's isolation ended, two rows stayed locked for 5.3 s with no client holding them.
 It looks like the late first statement, but the history shows none that was sent twice.
 
 ## In the checker
@@ -78,7 +81,7 @@ is now asked of the final files.
 loop device. Its unsynced writes sit in the cache above the device, so a copy of the image holds what a power cut would
 leave. With the log's sync removed, one such cut lost production's tables, which shows that the writes are really dropped.
 
-## The first run on separate machines
+## Runs on separate machines
 
 Commit `4b7240c` ran on 7 machines with 4 shards for 330 s, at 794 writes/s a shard, through 12 merges and 9 faults: power loss, isolation
 and an empty disk. 1,053,857 writes were acknowledged and 11 failed with `40001`. Every rule on data held. The longest write took 777 and
@@ -86,3 +89,6 @@ and an empty disk. 1,053,857 writes were acknowledged and 11 failed with `40001`
 
 `NO_WRITE_BLOCKED` was broken 208 times, with writes of up to 702 ms, in the first 40 s of load on cold JVMs. That was before `0109fae`
 [took the compiler out of the way](jvm-pauses-and-cold-starts.md#the-compiler).
+
+On `00dc8ec`, with that change, the rule was still broken 79 times in 775,482 writes, by writes of up to 561 ms. They fell at 15 s (45 writes),
+30 s (5) and 60 s (27) after the load began, and 2 at 335 s. We did not find their cause beyond the cold start.
