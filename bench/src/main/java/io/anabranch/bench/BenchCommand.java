@@ -2,7 +2,6 @@ package io.anabranch.bench;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
-import io.anabranch.api.ApiClient;
 import io.anabranch.api.config.CommandContext;
 import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.peers.Cores;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -210,19 +210,24 @@ public final class BenchCommand implements Callable<Integer> {
   private int onCluster(Step step) throws IOException {
     settings.dataset();
     if (shards == 0) {
-      return run(context, context.client(), settings, step);
+      return run(
+          context,
+          progress ->
+              new Cluster(context.client(), progress, settings.gateways, context.authority()),
+          step);
     }
     try (CommandContext.TemporaryCluster temporary =
         context.startTemporary(shards, replicas, replicas)) {
-      return run(context, temporary.client(), settings, step);
+      return run(context, progress -> new Cluster(temporary.client(), progress), step);
     }
   }
 
-  static int run(CommandContext context, ApiClient api, Settings settings, Step step)
+  static int run(
+      CommandContext context, Function<CommandContext.Progress, Cluster> cluster, Step step)
       throws IOException {
     Printable result;
     try (CommandContext.Progress progress = context.progress()) {
-      result = step.run(new Cluster(api, progress, settings.gateways));
+      result = step.run(cluster.apply(progress));
     }
     return result.print(context.json());
   }

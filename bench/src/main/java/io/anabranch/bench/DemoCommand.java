@@ -1,6 +1,7 @@
 package io.anabranch.bench;
 
 import io.anabranch.api.config.CommandContext;
+import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.cycle.Cycle;
 import java.io.IOException;
 import java.util.Locale;
@@ -48,7 +49,9 @@ public final class DemoCommand implements Callable<Integer> {
         context.startTemporary(SHARDS, REPLICAS, REPLICAS)) {
       settings.out = temporary.folder().resolve("results");
       return BenchCommand.run(
-          context, temporary.client(), settings, cluster -> new Run(cluster, settings).all());
+          context,
+          progress -> new Cluster(temporary.client(), progress),
+          cluster -> new Run(cluster, settings).all());
     }
   }
 }

@@ -133,7 +133,7 @@ final class Peers {
     try (var temporary = context.startTemporary(shards, replicas, replicas);
         var progress = context.progress()) {
       loadCores.enter();
-      Cluster cluster = new Cluster(temporary.client(), progress, List.of());
+      Cluster cluster = new Cluster(temporary.client(), progress);
       Run run = new Run(cluster, settings);
       run.prepare();
       run.load();

@@ -191,18 +191,21 @@ final class Anabranch implements CommandContext {
         .toList();
   }
 
-  private @Nullable SSLContext tls() throws IOException {
-    Optional<Path> authority =
+  @Override
+  public Optional<Path> authority() {
+    Optional<Path> given =
         Optional.ofNullable(caFile).or(() -> environment("ANABRANCH_CA_FILE").map(Path::of));
-    if (authority.isPresent()) {
-      return Credentials.trusting(authority.get());
-    }
-    if (isRemote()) {
-      return null;
+    if (given.isPresent() || isRemote()) {
+      return given;
     }
     return config().catalogNodes().stream().anyMatch(NodeConfig::needsTls)
-        ? Credentials.trusting(config().credentials().resolve(Credentials.AUTHORITY_FILE))
-        : null;
+        ? Optional.of(config().credentials().resolve(Credentials.AUTHORITY_FILE))
+        : Optional.empty();
+  }
+
+  private @Nullable SSLContext tls() throws IOException {
+    Optional<Path> authority = authority();
+    return authority.isPresent() ? Credentials.trusting(authority.get()) : null;
   }
 
   private Path anyFolder() {

@@ -126,6 +126,7 @@ class DeploymentTest {
       var rows = statement.executeQuery("SELECT sum(id) FROM t");
       assertThat(rows.next() ? rows.getInt(1) : 0).isEqualTo(36);
     }
+    ok("bench", "prepare", "--out=" + folder.resolve("results"));
     assertMonitorsNeedTheirToken();
     assertSecretsArePrivate();
     Process stopped = running.remove("bg");

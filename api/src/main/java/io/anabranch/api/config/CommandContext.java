@@ -3,6 +3,7 @@ package io.anabranch.api.config;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.Operation;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** What the command line gives to a command of another module, as picocli's parent command. */
 public interface CommandContext {
@@ -27,6 +28,9 @@ public interface CommandContext {
 
   /** Returns a client of the cluster that {@code --dir} or {@code --server} names. */
   ApiClient client();
+
+  /** Returns the file of the authority that signed that cluster's certificates, if it has TLS. */
+  Optional<Path> authority();
 
   /** Whether standard output must be one JSON document. */
   boolean json();

@@ -8,8 +8,12 @@ import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.api.config.CommandContext.Progress;
 import io.anabranch.bench.workload.Database;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -17,14 +21,30 @@ import java.util.stream.Stream;
  *
  * @param gateways the production gateways to spread connections over, or none for the catalog's
  *     choice
+ * @param authority signed the gateways' certificates
  */
-public record Cluster(ApiClient api, Progress progress, List<String> gateways) {
+public record Cluster(
+    ApiClient api, Progress progress, List<String> gateways, Optional<Path> authority) {
+  /** A cluster on this machine, which needs no TLS. */
+  public Cluster(ApiClient api, Progress progress) {
+    this(api, progress, List.of(), Optional.empty());
+  }
+
   public Database production() {
-    return Database.of(api.url("production").url(), gateways);
+    return Database.of(url("production"), gateways);
   }
 
   public Database database(String name) {
-    return Database.of(api.url(name).url(), List.of());
+    return Database.of(url(name), List.of());
+  }
+
+  private String url(String database) {
+    String url = api.url(database).url();
+    return authority
+        .filter(_ -> url.contains("?sslmode="))
+        .map(file ->
+            url + "&sslrootcert=" + URLEncoder.encode(file.toString(), StandardCharsets.UTF_8))
+        .orElse(url);
   }
 
   public int shards() {
