@@ -17,6 +17,11 @@ and again on each retry, and would fire on any starved machine. So the test is w
 
 **A full disk** made the leader refuse commits until it had handed over. They now wait for the successor, for up to 2 s.
 
+**A deaf leader**, whose port is blocked, held writes for 1.3 s. Its own connections still carried heartbeats, and the answers
+travel on the followers' connections. So it was replaced only after it had resigned, at 1 s. Resigning sooner, or inviting a follower,
+would depose a sound leader whenever its followers pause. Instead it falls silent after 250 ms. Followers that run then elect another,
+and those that paused have counted no ticks, and answer. In 48 simulated runs, the longest statement was under 0.7 s.
+
 ## The pause of a planned restart
 
 In a handover, the old leader's last moment and the new one's first are 2 to 12 ms apart. The rest of the pause was elsewhere:
@@ -39,6 +44,16 @@ We measured the four changes together, one run before and one after, with the me
 
 Our first two runs showed pauses of 0.6 to 6 s. They said nothing of the handover: the cores were saturated, and writes were as
 slow between the restarts.
+
+A search for fixed waits, by reading and by timing 1,800 simulated changes of leader, found three, all in the router:
+
+| wait | change |
+| --- | --- |
+| A call that was redirected three times waited up to 20 ms, with no question out to the replicas | It asks them at once |
+| An idle route kept the old leader. If that node was starting again and slow to refuse, the call lost 100 ms. This is inferred: the simulation has no cold start | The leaders that a successor greets ask who takes over |
+| A leader crashed without resetting its connections, and was elected again. A `COMMIT` that it had lost was repeated only after 2 s | Once a leader says that it does not lead, what was sent to it before is repeated |
+
+A cut's hold ends by itself after 90 ms, and the commit across shards waits only for the router.
 
 ## The slack under 300 ms
 

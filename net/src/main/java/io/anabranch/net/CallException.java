@@ -27,8 +27,20 @@ public abstract sealed class CallException extends RuntimeException {
 
   /** No handler ran: the node is unreachable, overloaded or not serving yet. Safe to send again. */
   public static final class NotDelivered extends CallException {
+    private final boolean nodeIsDown;
+
     public NotDelivered(String reason) {
+      this(reason, false);
+    }
+
+    public NotDelivered(String reason, boolean nodeIsDown) {
       super(reason);
+      this.nodeIsDown = nodeIsDown;
+    }
+
+    /** Whether the node's machine said that it does not run. Silence never counts as that. */
+    public boolean nodeIsDown() {
+      return nodeIsDown;
     }
   }
 

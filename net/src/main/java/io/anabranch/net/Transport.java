@@ -30,6 +30,9 @@ public interface Transport {
 
   NodeKind kind();
 
+  /** Returns the nodes that this one has an address for, which include all that have called it. */
+  Set<NodeId> knownNodes();
+
   /**
    * Sends a request, at most once. The future fails with a {@link CallException}, or with the
    * handler's {@code SqlException}. Requests that one thread sends on one lane arrive in order, but

@@ -35,6 +35,10 @@ final class Route implements Scout.Listener {
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private Way way;
   private long leaderTerm;
+
+  /** When the leader was last found not to lead. Even if it leads again, earlier tries are lost. */
+  private long lapsedNanos;
+
   private long nextSurveyNanos;
   private long nextCheckNanos;
   private boolean watching;
@@ -49,10 +53,15 @@ final class Route implements Scout.Listener {
     this.way = new Way(replicas.getFirst(), null);
     this.nextSurveyNanos = scheduler.nanos();
     this.nextCheckNanos = nextSurveyNanos;
+    this.lapsedNanos = nextSurveyNanos;
   }
 
   synchronized NodeId leader() {
     return way.leader();
+  }
+
+  void expectSuccessor() {
+    scout.survey(leader());
   }
 
   <R> CompletableFuture<R> call(
@@ -96,7 +105,8 @@ final class Route implements Scout.Listener {
   private List<Runnable> take(Way newWay) {
     way = newWay;
     return calls.stream()
-        .filter(call -> !newWay.equals(call.target) && !call.result.isDone())
+        .filter(call -> !newWay.equals(call.target) || call.sentNanos - lapsedNanos < 0)
+        .filter(call -> !call.result.isDone())
         .map(Call::nextTry)
         .toList();
   }
@@ -213,9 +223,11 @@ final class Route implements Scout.Listener {
       if (way.equals(tried) && refusal instanceof CallException.NotLeader notLeader) {
         NodeId hint = notLeader.hint();
         way = hint != null && replicas.contains(hint) ? new Way(hint, null) : way;
+        lapsedNanos = sentNanos;
       }
       if (tries > REDIRECTS_WITHOUT_PAUSE) {
-        return () -> {};
+        // After any other refusal the leader would answer at once, and the call would spin.
+        return refusal instanceof CallException.NotLeader ? () -> scout.survey(null) : () -> {};
       }
       return way.equals(tried) ? () -> scout.survey(null) : nextTry();
     }

@@ -55,6 +55,10 @@ public final class Router {
     return new Router(transport, scheduler, replicas, false);
   }
 
+  public Transport transport() {
+    return transport;
+  }
+
   public int shardCount() {
     return routes.size();
   }
@@ -62,6 +66,14 @@ public final class Router {
   /** Returns the replica that was last known to lead. */
   public NodeId leader(int shard) {
     return routes.get(shard).leader();
+  }
+
+  /**
+   * Has a shard's next leader say so, if it takes over soon. An idle route would otherwise try the
+   * old one much later, perhaps while that node is starting and slow to refuse.
+   */
+  public void expectSuccessor(int shard) {
+    routes.get(shard).expectSuccessor();
   }
 
   /** Sends a request that may be repeated, and waits for the answer. */

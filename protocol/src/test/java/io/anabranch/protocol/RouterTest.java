@@ -3,6 +3,7 @@ package io.anabranch.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -18,6 +19,7 @@ import io.anabranch.protocol.ShardRequests.Locate;
 import io.anabranch.protocol.ShardRequests.Standing;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,8 +43,10 @@ class RouterTest {
   private final Router router =
       new Router(network.join(CLIENT, NodeKind.CATALOG), scheduler, List.of(REPLICAS));
   private final AtomicInteger served = new AtomicInteger();
+  private final AtomicInteger lapses = new AtomicInteger();
   private volatile NodeId leader = REPLICAS.getFirst();
   private volatile RuntimeException failure;
+  private volatile Map<NodeId, NodeId> staleHints = Map.of();
 
   @BeforeEach
   void startReplicas() {
@@ -60,7 +64,10 @@ class RouterTest {
           Set.of(NodeKind.CATALOG),
           (_, ping) -> {
             if (!replica.equals(leader)) {
-              throw new CallException.NotLeader(leader);
+              throw new CallException.NotLeader(staleHints.getOrDefault(replica, leader));
+            }
+            if (lapses.getAndDecrement() > 0) {
+              throw new CallException.NotLeader(null);
             }
             served.incrementAndGet();
             return failure == null
@@ -81,6 +88,41 @@ class RouterTest {
 
     assertThat(ping(Router.PATIENCE)).isEqualTo(new Pong(leader, false));
     assertThat(router.leader(0)).isEqualTo(leader);
+  }
+
+  @Test
+  void hintsThatGoRoundInACircleCostNoPause() {
+    leader = REPLICAS.get(2);
+    staleHints = Map.of(REPLICAS.get(0), REPLICAS.get(1), REPLICAS.get(1), REPLICAS.get(0));
+
+    assertThat(withoutTimers().callWith(0, Ping::new, Router.PATIENCE))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(new Pong(leader, false));
+  }
+
+  @Test
+  void anIdleRouteThatExpectsASuccessorNeverTriesTheOldLeader() {
+    Router idle = withoutTimers();
+    network.lose((_, to) -> to.equals(REPLICAS.getFirst()));
+    leader = REPLICAS.get(1);
+
+    idle.expectSuccessor(0);
+
+    assertThat(idle.call(0, new Ping(false))).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void aRequestThatALeaderLostIsRepeatedOnceItLeadsAgain() {
+    Router timeless = withoutTimers();
+    var dropped = new CompletableFuture<Void>();
+    network.lose((_, _) -> dropped.complete(null));
+    CompletableFuture<Pong> lost = timeless.callWith(0, Ping::new, Duration.ofHours(1));
+    dropped.join();
+    lapses.set(1);
+
+    timeless.ask(0, new Ping(false));
+
+    assertThat(lost).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(new Pong(leader, true));
   }
 
   @Test
@@ -144,6 +186,18 @@ class RouterTest {
         .isInstanceOf(SqlException.class)
         .hasMessage("taken");
     assertThat(served).hasValue(1);
+  }
+
+  /** Returns a router for which no pause ever ends. */
+  private Router withoutTimers() {
+    Scheduler timeless =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, arguments) ->
+                method.getName().equals("after")
+                    ? new CompletableFuture<Void>()
+                    : method.invoke(scheduler, arguments));
+    return new Router(network.join(CLIENT, NodeKind.CATALOG), timeless, List.of(REPLICAS));
   }
 
   private Pong ping(Duration patience) {

@@ -137,6 +137,18 @@ final class Leadership {
     return values[values.length - replica.config.majority()];
   }
 
+  /**
+   * Returns whether no majority has answered lately. The leader then sends nothing more, so that
+   * followers which still hear it elect another. Those that were only slow answer, and it goes on.
+   */
+  boolean deaf() {
+    int heard = 1;
+    for (Pipeline pipeline : pipelines) {
+      heard += pipeline.heardWithin(Ticks.ALIVE) ? 1 : 0;
+    }
+    return heard < replica.config.majority();
+  }
+
   /** Returns whether a majority that can write has been heard from lately. */
   boolean tick() {
     pipelines.forEach(Pipeline::tick);

@@ -74,7 +74,9 @@ final class Pipeline {
 
   void tick() {
     silentTicks++;
-    if (++idleTicks >= Ticks.HEARTBEAT) {
+    // Entries are answered only once synced, so a follower with a slow disk needs a heartbeat too.
+    boolean due = ++idleTicks >= Ticks.HEARTBEAT || silentTicks == Ticks.HEARTBEAT + 1;
+    if (due && !leadership.deaf()) {
       heartbeat();
     }
   }
@@ -92,7 +94,8 @@ final class Pipeline {
         && !reading
         && inFlight.size() < WINDOW
         && sent < log.last().index()
-        && sent >= log.oldestIndex()) {
+        && sent >= log.oldestIndex()
+        && !leadership.deaf()) {
       List<Entry> entries = log.cached(sent + 1, log.last().index());
       if (entries.isEmpty()) {
         readAndSend();

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 
@@ -43,6 +44,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Long> busyUntil = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private double lossChance;
+  private double resetChance = 0.8;
   private Lateness lateness = (_, _, _) -> Duration.ZERO;
 
   public SimulatedNetwork(World world) {
@@ -76,6 +78,15 @@ public final class SimulatedNetwork {
 
   public void loseWithChance(double chance) {
     lossChance = chance;
+  }
+
+  /** For runs in which processes end, and no machine loses power. */
+  public void alwaysResetConnections() {
+    resetChance = 1;
+  }
+
+  private boolean isCut(NodeId from, NodeId to) {
+    return cuts.stream().anyMatch(cut -> cut.fromTo().test(from, to));
   }
 
   private void carry(Endpoint from, Endpoint to, Lane lane, Object content, Runnable arrival) {
@@ -114,6 +125,11 @@ public final class SimulatedNetwork {
     }
 
     @Override
+    public Set<NodeId> knownNodes() {
+      return Set.copyOf(endpoints.keySet());
+    }
+
+    @Override
     public <R> CompletableFuture<R> call(
         NodeId to, int group, Request<R> request, Duration timeout) {
       var future =
@@ -126,7 +142,8 @@ public final class SimulatedNetwork {
                   failAfter(
                       world.between(FASTEST, SLOWEST),
                       call,
-                      new CallException.NotDelivered(to + " is unreachable"));
+                      new CallException.NotDelivered(
+                          to + " is unreachable", !isCut(self(), to) && !isCut(to, self())));
                   return;
                 }
                 failAfter(
@@ -135,7 +152,7 @@ public final class SimulatedNetwork {
                     new CallException.OutcomeUnknown(to + " did not answer in time"));
                 target.process.onCrash(() -> {
                   // A killed process resets its connections. A machine that lost power does not.
-                  if (world.chance(0.8)) {
+                  if (world.chance(resetChance)) {
                     failAfter(
                         SLOWEST,
                         call,

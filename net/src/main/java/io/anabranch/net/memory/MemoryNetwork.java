@@ -14,6 +14,7 @@ import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Transport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
@@ -24,6 +25,7 @@ import java.util.function.BiPredicate;
 public final class MemoryNetwork implements AutoCloseable {
   private final Loop loop;
   private final Map<NodeId, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private final Set<NodeId> joined = ConcurrentHashMap.newKeySet();
   private volatile BiPredicate<NodeId, NodeId> lost = (_, _) -> false;
 
   public MemoryNetwork(Scheduler scheduler) {
@@ -34,6 +36,7 @@ public final class MemoryNetwork implements AutoCloseable {
   public Transport join(NodeId id, NodeKind kind) {
     var endpoint = new Endpoint(new Peer(id, kind));
     endpoints.put(id, endpoint);
+    joined.add(id);
     return endpoint;
   }
 
@@ -59,6 +62,11 @@ public final class MemoryNetwork implements AutoCloseable {
     }
 
     @Override
+    public Set<NodeId> knownNodes() {
+      return Set.copyOf(joined);
+    }
+
+    @Override
     public <R> CompletableFuture<R> call(
         NodeId to, int group, Request<R> request, Duration timeout) {
       return Call.start(
@@ -81,7 +89,7 @@ public final class MemoryNetwork implements AutoCloseable {
     private void carry(NodeId to, Envelope envelope, Call<?> call, Duration timeout) {
       Endpoint target = endpoints.get(to);
       if (target == null) {
-        call.fail(new CallException.NotDelivered(to + " is unreachable"));
+        call.fail(new CallException.NotDelivered(to + " is unreachable", true));
         return;
       }
       var timer =

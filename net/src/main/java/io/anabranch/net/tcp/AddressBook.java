@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -40,6 +41,10 @@ public final class AddressBook {
 
   public Optional<Entry> find(NodeId id) {
     return Optional.ofNullable(entries.get(id));
+  }
+
+  Set<NodeId> nodes() {
+    return Set.copyOf(entries.keySet());
   }
 
   boolean isReplaced(Identity identity) {

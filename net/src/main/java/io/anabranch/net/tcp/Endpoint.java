@@ -1,6 +1,8 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.collect.Multiset;
 import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
 import io.netty.channel.EventLoopGroup;
@@ -12,6 +14,7 @@ import javax.net.ssl.SSLEngine;
  *
  * @param slowWork runs name look-ups and handshake cryptography, which would stall other
  *     connections
+ * @param callers the nodes that have a connection open to this one
  */
 record Endpoint(
     Credentials credentials,
@@ -21,7 +24,8 @@ record Endpoint(
     Services services,
     EventLoopGroup promptThreads,
     EventLoopGroup bulkThreads,
-    Executor slowWork) {
+    Executor slowWork,
+    Multiset<NodeId> callers) {
   EventLoopGroup threads(Lane lane) {
     return lane == Lane.BULK ? bulkThreads : promptThreads;
   }

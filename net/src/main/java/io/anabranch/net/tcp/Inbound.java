@@ -48,6 +48,13 @@ final class Inbound extends FrameHandler {
     }
   }
 
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (caller != null) {
+      endpoint.callers().remove(caller.peer().id());
+    }
+  }
+
   /** A caller that does not read its answers gets no more work done. */
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
@@ -76,6 +83,7 @@ final class Inbound extends FrameHandler {
       refuse(context, REPLACED);
     } else {
       caller = identity;
+      endpoint.callers().add(identity.peer().id());
       endpoint
           .addresses()
           .learn(

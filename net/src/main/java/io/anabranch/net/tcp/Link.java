@@ -13,10 +13,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.Future;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -64,6 +66,9 @@ final class Link {
   private boolean reconnectScheduled;
   private long nextConnectNanos = System.nanoTime();
   private String lastFailure = "";
+
+  /** Whether the last try to connect found nothing listening. */
+  private volatile boolean turnedAway;
 
   Link(Endpoint endpoint, NodeId to, Lane lane) {
     this.endpoint = endpoint;
@@ -152,6 +157,7 @@ final class Link {
       scheduleReconnect();
     } else {
       connecting = true;
+      turnedAway = false;
       CompletableFuture.supplyAsync(address.get()::resolve, endpoint.slowWork())
           .thenAcceptAsync(this::connect, thread);
     }
@@ -177,6 +183,9 @@ final class Link {
             })
         .connect(address)
         .addListener(attempt -> {
+          turnedAway =
+              attempt.cause() instanceof ConnectException
+                  && !(attempt.cause() instanceof ConnectTimeoutException);
           if (!attempt.isSuccess()) {
             disconnected(
                 address.isUnresolved()
@@ -224,7 +233,9 @@ final class Link {
       item.timer.cancel(false);
     }
     if (item.call != null) {
-      item.call.fail(new CallException.NotDelivered("cannot reach " + to + ": " + reason));
+      // A firewall may turn this node away from one that runs, but that one's own calls show it.
+      boolean down = turnedAway && !endpoint.callers().contains(to);
+      item.call.fail(new CallException.NotDelivered("cannot reach " + to + ": " + reason, down));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -71,7 +73,8 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
                 scheduler.offload(() -> {
                   task.run();
                   return Done.DONE;
-                }));
+                }),
+            ConcurrentHashMultiset.create());
   }
 
   public void listen(InetSocketAddress address) throws IOException {
@@ -104,6 +107,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
    */
   public void keepConnected(NodeId to, Lane lane) {
     link(to, lane).keepConnected();
+  }
+
+  @Override
+  public Set<NodeId> knownNodes() {
+    return endpoint.addresses().nodes();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.anabranch.net.tcp;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
@@ -25,6 +26,7 @@ import io.anabranch.net.tls.Identity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +151,43 @@ class TcpTransportTest {
     assertThatThrownBy(() -> scheduler.await(inFlight))
         .isInstanceOf(CallException.OutcomeUnknown.class);
     assertThatThrownBy(() -> call(client)).isInstanceOf(CallException.NotDelivered.class);
+  }
+
+  @Test
+  void aNodeIsDownOnlyIfNothingListensAndItHasNoConnectionHere() throws IOException {
+    var server = echoServer();
+    var deaf = new NodeId("deaf");
+    Path own = folder.resolve("deaf");
+    Authority.open(folder.resolve(authority))
+        .issue(
+            new Identity(new Peer(deaf, NodeKind.PRODUCTION_GATEWAY), 1),
+            List.of("127.0.0.1"),
+            own);
+    BooleanSupplier isDown =
+        () ->
+            catchThrowableOfType(
+                    CallException.NotDelivered.class,
+                    () -> scheduler.await(server.call(deaf, 0, SMALL, PATIENCE)))
+                .nodeIsDown();
+    assertThat(isDown.getAsBoolean()).as("a node with no known address").isFalse();
+
+    // A socket that is bound and does not listen turns callers away, as a firewall may.
+    try (var reserved = new Socket()) {
+      reserved.bind(new InetSocketAddress("127.0.0.1", 0));
+      addresses.put(deaf, new AddressBook.Entry("127.0.0.1", reserved.getLocalPort(), 1));
+      try (var running =
+          new TcpTransport(
+              Credentials.read(own), new AddressBook(addresses, _ -> {}), topology, scheduler)) {
+        call(running);
+        assertThat(server.knownNodes()).contains(deaf);
+        assertThat(isDown.getAsBoolean()).as("a node that still calls").isFalse();
+      }
+      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      while (!isDown.getAsBoolean()) {
+        assertThat(System.nanoTime()).as("the time until it is found down").isLessThan(deadline);
+        scheduler.sleep(Duration.ofMillis(5));
+      }
+    }
   }
 
   @Test

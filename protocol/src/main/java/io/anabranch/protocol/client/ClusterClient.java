@@ -12,6 +12,7 @@ import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
+import io.anabranch.protocol.sql.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,12 +48,13 @@ public final class ClusterClient {
   public ClusterClient(Router router, Scheduler scheduler) {
     this.router = router;
     this.scheduler = scheduler;
-    this.slots = new Slots(scheduler.random().nextLong());
+    this.slots = new Slots(TransactionId.drawClient(router.transport().self(), scheduler.random()));
     this.keepAlives = new KeepAlives(router, scheduler);
     this.logIndexes = new AtomicLongArray(router.shardCount());
     long[] now = new long[router.shardCount()];
     Arrays.fill(now, scheduler.nanos());
     this.staleAtNanos = new AtomicLongArray(now);
+    keepAlives.answerShards();
   }
 
   public int shardCount() {

@@ -4,17 +4,28 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.Abandoned;
+import io.anabranch.protocol.sql.StatementRequests.FindAbandoned;
 import io.anabranch.protocol.sql.StatementRequests.KeepAlive;
 import io.anabranch.protocol.sql.StatementRequests.KeepCursors;
 import io.anabranch.protocol.sql.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Tells shards, while there are any, which transactions and cursors this gateway still wants. */
+/**
+ * Tells shards which transactions and cursors this gateway still wants: every second while there
+ * are any, and whenever a leader asks. A transaction is here from before its first request to a
+ * shard, and never comes back once it has left.
+ */
 final class KeepAlives {
   /** A shard's leader, or the one replica that holds a cursor. */
   record Place(int shard, @Nullable NodeId replica) {}
@@ -31,6 +42,19 @@ final class KeepAlives {
     this.scheduler = scheduler;
   }
 
+  void answerShards() {
+    Transport transport = router.transport();
+    NodeKind shards =
+        transport.kind() == NodeKind.PRODUCTION_GATEWAY
+            ? NodeKind.PRODUCTION_SHARD
+            : NodeKind.BRANCH_SHARD;
+    transport.serve(
+        Topology.NODE_GROUP,
+        FindAbandoned.class,
+        Set.of(shards),
+        (_, request) -> CompletableFuture.completedFuture(abandoned(request)));
+  }
+
   synchronized void add(Place place, TransactionId transaction) {
     uses.add(new Use(place, transaction));
     schedule();
@@ -38,6 +62,12 @@ final class KeepAlives {
 
   synchronized void remove(Place place, TransactionId transaction) {
     uses.remove(new Use(place, transaction));
+  }
+
+  private synchronized Abandoned abandoned(FindAbandoned request) {
+    var leader = new Place(request.shard(), null);
+    return new Abandoned(
+        request.transactions().stream().filter(id -> !uses.contains(new Use(leader, id))).toList());
   }
 
   private void schedule() {

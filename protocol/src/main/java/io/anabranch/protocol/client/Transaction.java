@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * transaction usable. It is for one thread.
  */
 public final class Transaction {
-  /** Undoing only frees locks early: a shard that misses it undoes at the next step, or expires. */
-  private static final Duration UNDO_PATIENCE = Duration.ofSeconds(1);
+  /** Undoing only frees locks early, so the caller waits no longer. The router goes on trying. */
+  private static final Duration UNDO_WAIT = Duration.ofSeconds(1);
 
   /** A large commit takes long on a healthy shard too, and must not end in 40003 for that. */
   private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(200_000);
@@ -123,7 +123,7 @@ public final class Transaction {
       if (part.lastSent > mark) {
         part.keepThrough = Math.min(part.keepThrough, mark);
         part.firstEffect = part.hasEffects() ? part.firstEffect : Integer.MAX_VALUE;
-        calls.add(cluster.router().call(shard, new Rewind(step(shard, number)), UNDO_PATIENCE));
+        calls.add(cluster.router().call(shard, new Rewind(step(shard, number))));
       }
     });
     awaitUndoing(calls);
@@ -186,7 +186,7 @@ public final class Transaction {
     ended = true;
     var calls = new ArrayList<CompletableFuture<?>>();
     for (int shard : List.copyOf(parts.keySet())) {
-      calls.add(cluster.router().call(shard, new Rollback(id), UNDO_PATIENCE));
+      calls.add(cluster.router().call(shard, new Rollback(id)));
       leave(shard);
     }
     awaitUndoing(calls);
@@ -279,11 +279,12 @@ public final class Transaction {
 
   private void awaitUndoing(List<CompletableFuture<?>> calls) {
     if (!calls.isEmpty()) {
-      cluster
-          .scheduler()
-          .await(
-              CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-                  .exceptionally(failure -> null));
+      CompletableFuture<?> undone =
+          CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+              .exceptionally(_ -> null);
+      CompletableFuture<Void> timer = cluster.scheduler().after(UNDO_WAIT);
+      cluster.scheduler().await(CompletableFuture.anyOf(undone, timer));
+      timer.cancel(false);
     }
   }
 }

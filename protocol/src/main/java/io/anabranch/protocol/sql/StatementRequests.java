@@ -124,6 +124,18 @@ public final class StatementRequests {
     }
   }
 
+  /** Asks a gateway, for a shard's leader, which of these transactions it is done with there. */
+  public record FindAbandoned(int shard, List<TransactionId> transactions)
+      implements Request<Abandoned> {
+    @Override
+    public Lane lane() {
+      return Lane.CONTROL;
+    }
+  }
+
+  /** Transactions that their gateway has ended, or that are from an earlier life of it. */
+  public record Abandoned(List<TransactionId> transactions) {}
+
   /** A transaction's last step on one shard. */
   public record Participant(int shard, Step step) {}
 

@@ -113,6 +113,10 @@ final class Coordinator {
   }
 
   CompletableFuture<Verdict> inquire(PeerRequests.Inquire inquiry) {
+    ShardTransaction undecided = transactions.find(inquiry.transaction());
+    if (undecided != null) {
+      undecided.awaitedElsewhere = true;
+    }
     return term.confirm()
         .thenCompose(_ ->
             transactions.find(inquiry.transaction()) != null

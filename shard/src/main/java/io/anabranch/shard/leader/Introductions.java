@@ -41,6 +41,7 @@ final class Introductions {
 
   /** On the leader of another shard. */
   static CompletableFuture<Done> answer(LocalShard shard, Greet greeting) {
+    shard.router().expectSuccessor(greeting.shard());
     return shard
         .transport()
         .call(greeting.from(), greeting.shard(), new Relay.Knock(Lane.FOREGROUND), PATIENCE)

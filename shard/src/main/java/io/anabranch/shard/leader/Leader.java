@@ -38,6 +38,7 @@ public final class Leader {
   final Switches switches;
 
   private final Succession succession;
+  private final Orphans orphans;
 
   private final PressureMeter pressure;
   private final ReplicaSurvey survey;
@@ -61,6 +62,7 @@ public final class Leader {
     participation = new Participation(term, transactions, committer, cuts);
     pairs = new PairCommit(term, transactions, participation, cuts);
     deadlocks = new Deadlocks(term, transactions);
+    orphans = new Orphans(term, transactions);
     switches = new Switches(term, gates, cuts, survey);
     gates.resume();
     term.later(this::tick);
@@ -147,6 +149,7 @@ public final class Leader {
   private void tick() {
     term.schedule(Term.TICK, this::tick);
     statements.tick();
+    orphans.tick();
     succession.tick();
 
     coordinator.tick();

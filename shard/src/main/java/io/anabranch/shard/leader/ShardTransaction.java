@@ -71,6 +71,9 @@ final class ShardTransaction {
   /** Why it can no longer commit. It then holds nothing, and stays only to say so. */
   @Nullable SqlException doom;
 
+  /** Whether another shard has prepared it, and has asked for the decision. */
+  boolean awaitedElsewhere;
+
   /** Whether it has read a row whose commit is proposed and not yet applied. */
   boolean sawUnapplied;
 

@@ -129,11 +129,7 @@ final class Statements {
   }
 
   CompletableFuture<Done> rollback(StatementRequests.Rollback request) {
-    transactions.finished().add(request.transaction());
-    ShardTransaction transaction = transactions.find(request.transaction());
-    if (transaction != null && transaction.stage == Stage.OPEN) {
-      transactions.end(transaction);
-    }
+    transactions.rollBack(request.transaction());
     return locksFreed();
   }
 

@@ -52,13 +52,14 @@ final class Transactions {
   private final Compiler compiler = new Compiler();
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
   private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
-  private final Finished finished = new Finished();
+  private final Finished finished;
   private long lastToken;
 
   Transactions(Term term) {
     this.term = term;
     this.locks = new LockTable(term::later, term.shard().scheduler().random().nextLong());
     this.saves = new Saves(term);
+    this.finished = new Finished(term.state());
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
     term.state()
         .prepared()
@@ -187,6 +188,15 @@ final class Transactions {
     free(transaction);
   }
 
+  /** Ends a transaction that its gateway is done with, unless it is already committing. */
+  void rollBack(TransactionId id) {
+    finished.rolledBack(id);
+    ShardTransaction transaction = all.get(id);
+    if (transaction != null && transaction.stage == Stage.OPEN) {
+      end(transaction);
+    }
+  }
+
   void end(ShardTransaction transaction) {
     if (transaction.stage == Stage.ENDED) {
       return;
@@ -194,7 +204,6 @@ final class Transactions {
     if (transaction.stage == Stage.LOGGED) {
       // Its commit or its prepare has erased the copy.
       transaction.copy = null;
-      finished.add(transaction.id);
     }
     transaction.stage = Stage.ENDED;
     all.remove(transaction.id);

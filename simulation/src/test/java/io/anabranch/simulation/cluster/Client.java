@@ -40,21 +40,31 @@ final class Client {
 
   /** Does the work on one new connection. Returns nothing if a fault interrupts it. */
   <T> Optional<T> attempt(String database, Function<SqlConnection, T> work) {
+    return attempt(cluster.gatewayFor(database), database, work);
+  }
+
+  <T> Optional<T> attemptOn(Machine gateway, Function<SqlConnection, T> work) {
+    return attempt(
+        Optional.ofNullable(cluster.gatewayOn(gateway)).filter(life -> life.process().alive()),
+        Ledger.PRODUCTION,
+        work);
+  }
+
+  private <T> Optional<T> attempt(
+      Optional<Cluster.Gateway> running, String database, Function<SqlConnection, T> work) {
     Optional<T> result =
-        cluster
-            .gatewayFor(database)
-            .flatMap(gateway ->
-                inside(
-                    gateway.process(),
-                    () -> {
-                      try {
-                        return Optional.of(work.apply(gateway.connect(database)));
-                      } catch (SqlConnection.Failure e) {
-                        return tolerate(e.state, e);
-                      } catch (SqlException e) {
-                        return tolerate(e.state().code(), e);
-                      }
-                    }));
+        running.flatMap(gateway ->
+            inside(
+                gateway.process(),
+                () -> {
+                  try {
+                    return Optional.of(work.apply(gateway.connect(database)));
+                  } catch (SqlConnection.Failure e) {
+                    return tolerate(e.state, e);
+                  } catch (SqlException e) {
+                    return tolerate(e.state().code(), e);
+                  }
+                }));
     if (result.isEmpty()) {
       director.sleep(RETRY);
     }

@@ -175,6 +175,10 @@ final class Cluster implements AutoCloseable {
             .filter(gateway -> gateway != null && gateway.process().alive()));
   }
 
+  Gateway gatewayOn(Machine machine) {
+    return gateways.get(machine.id);
+  }
+
   Optional<Api> api() {
     return anyOf(apis.values().stream().filter(api -> api.process().alive()));
   }

@@ -56,17 +56,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aStatementThatArrivesAfterItsTransactionHasEndedIsRefused() {
     var sent = new AtomicReference<Execute>();
-    Session watched =
-        shards
-            .watchedGateway(
-                new NodeId("watched"),
-                request -> {
-                  if (request instanceof Execute execute) {
-                    sent.set(execute);
-                  }
-                })
-            .database(Shards.DATABASE)
-            .session();
+    Session watched = watching(sent);
     Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
     for (Consumer<Transaction> end :
         List.<Consumer<Transaction>>of(Transaction::commit, Transaction::rollback)) {
@@ -77,6 +67,69 @@ class CommitProtocolTest extends ShardsTest {
       assertThat(stateOf(() -> late.ask(0, sent.get()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
       assertThat(t.lock(0, 1).rows(session)).containsExactly("1|11");
     }
+  }
+
+  @Test
+  void theNextLeaderRefusesALateStatementOfACommittedTransaction() {
+    var sent = new AtomicReference<Execute>();
+    Transaction transaction = watching(sent).begin();
+    t.set(0, 1, "v", "v + 1").count(transaction);
+    transaction.commit();
+    shards.changeLeader(0);
+
+    Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
+    assertThat(stateOf(() -> late.ask(0, sent.get()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(t.lock(0, 1).rows(session)).containsExactly("1|11");
+  }
+
+  @Test
+  void aLateStatementThatBeginsItsTransactionAgainIsUndoneOnItsGatewaysWord() {
+    var sent = new AtomicReference<Execute>();
+    Transaction transaction = watching(sent).begin();
+    t.set(0, 1, "v", "v + 1").count(transaction);
+    transaction.rollback();
+    shards.changeLeader(0);
+    Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
+    late.ask(0, sent.get());
+
+    assertThat(t.set(0, 1, "v", "v + 2").rows(session)).containsExactly("12");
+
+    // Had it only expired, it could begin once more.
+    assertThat(stateOf(() -> late.ask(0, sent.get()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void aRollbackToASavepointThatIsLostStillFreesItsLocks() {
+    Transaction transaction = session.begin();
+    t.set(0, 1, "v", "11").count(transaction);
+    int savepoint = transaction.mark();
+    t.set(0, 2, "v", "0").count(transaction);
+    shards.isolate(Shards.GATEWAY);
+    transaction.rollbackTo(savepoint);
+    shards.heal();
+
+    Session other = shards.session();
+    other.lockTimeout(Duration.ofSeconds(20));
+    assertThat(t.set(0, 2, "v", "v + 1").rows(other)).containsExactly("21");
+    transaction.commit();
+    assertThat(t.scan(0).rows(other)).containsExactly("1|11", "2|21");
+  }
+
+  @Test
+  void anIdleTransactionThatHoldsOthersUpGoesOnWhetherOrNotItsGatewayAnswers() {
+    Transaction holder =
+        shards.gateway(new NodeId("idle")).database(Shards.DATABASE).session().begin();
+    t.set(0, 1, "v", "11").count(holder);
+    var waiter = shards.spawn(() -> t.set(0, 1, "v", "v + 1").rows(session));
+    untilWaiting(0, 1);
+    shards.scheduler.sleep(Duration.ofMillis(500));
+    shards.isolate(new NodeId("idle"));
+    shards.scheduler.sleep(Duration.ofSeconds(1));
+    shards.heal();
+
+    holder.commit();
+
+    assertThat(waiter.join()).containsExactly("12");
   }
 
   @Test
@@ -456,5 +509,19 @@ class CommitProtocolTest extends ShardsTest {
           .isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE);
     }
     assertThat(t.get(0, 1).rows(session)).containsExactly("1|10");
+  }
+
+  /** Returns a session whose latest statement in a transaction is kept. */
+  private Session watching(AtomicReference<Execute> sent) {
+    return shards
+        .watchedGateway(
+            new NodeId("watched"),
+            request -> {
+              if (request instanceof Execute execute) {
+                sent.set(execute);
+              }
+            })
+        .database(Shards.DATABASE)
+        .session();
   }
 }
