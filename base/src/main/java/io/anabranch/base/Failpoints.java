@@ -23,11 +23,18 @@ public final class Failpoints {
   private static final int CRASH_EXIT_CODE = 137;
   private static volatile @Nullable Consumer<String> listener = fromEnvironment();
 
+  private static final InheritableThreadLocal<Boolean> REHEARSING = new InheritableThreadLocal<>();
+
   private Failpoints() {}
+
+  /** From now on this thread, and every thread that descends from it, passes all points by. */
+  public static void ignoreThisThread() {
+    REHEARSING.set(true);
+  }
 
   public static void reach(String name) {
     Consumer<String> current = listener;
-    if (current != null) {
+    if (current != null && REHEARSING.get() == null) {
       current.accept(name);
     }
   }

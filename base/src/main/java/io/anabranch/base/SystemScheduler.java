@@ -41,6 +41,12 @@ public final class SystemScheduler implements Scheduler {
     pool.allowCoreThreadTimeOut(true);
   }
 
+  /** Lets the timers' thread and the pool's end. Loops are closed by their owners. */
+  public void shutDown() {
+    timers.shutdown();
+    pool.shutdown();
+  }
+
   @Override
   public long nanos() {
     return System.nanoTime();

@@ -20,6 +20,7 @@ public final class Memory {
           // At equal priority it takes half of a small node for as long as the code is cold.
           "-XX:ThreadPriorityPolicy=1",
           "-XX:CompilerThreadPriority=10",
+          "-XX:JavaPriority1_To_OSPriority=10",
           // That policy would otherwise put the collector ahead of writes, in a process of root's.
           "-XX:JavaPriority9_To_OSPriority=0");
 

@@ -7,6 +7,7 @@ import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
+import io.anabranch.node.warm.WarmUp;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
 import org.rocksdb.NativeLibraryLoader;
 
 /** The shard replicas of one node, which share its storage. */
-record ShardService(List<ShardServer> servers, Storage storage, Scheduler scheduler)
+record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, Scheduler scheduler)
     implements Service {
   private static final Duration LONGEST_LOG_AGE = Duration.ofDays(1);
 
@@ -35,10 +36,16 @@ record ShardService(List<ShardServer> servers, Storage storage, Scheduler schedu
         Placement.shardsOn(node.config(), node.topology()).stream()
             .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))
             .toList();
-    if (Placement.clusterOf(node.config(), node.topology()).getFirst().size() > 1) {
-      ShardRehearsal.run(node.folder().scratch().resolve("rehearsal"), storage, scheduler);
+    var warmUp = new WarmUp(node.folder().scratch().resolve("rehearsal"), scheduler);
+    boolean followers = Placement.clusterOf(node.config(), node.topology()).getFirst().size() > 1;
+    if (followers) {
+      warmUp.link();
     }
-    return new ShardService(starting.stream().map(scheduler::await).toList(), storage, scheduler);
+    List<ShardServer> servers = starting.stream().map(scheduler::await).toList();
+    if (followers && node.config().cluster() == Cluster.PRODUCTION) {
+      warmUp.compileOnceBusy(servers.stream().<RaftGroup<?>>map(ShardServer::raft).toList());
+    }
+    return new ShardService(servers, warmUp, storage, scheduler);
   }
 
   @Override
@@ -60,6 +67,7 @@ record ShardService(List<ShardServer> servers, Storage storage, Scheduler schedu
                 }))
         .toList()
         .forEach(scheduler::await);
+    warmUp.close();
     storage.close();
   }
 

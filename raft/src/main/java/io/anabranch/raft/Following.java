@@ -128,6 +128,7 @@ final class Following {
             held,
             reported,
             replica.applier.appliedIndex(),
-            replica.fitness()));
+            replica.fitness(),
+            replica.cold()));
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes leadership on: when asked, when this leader cannot apply or write and a peer can, and when
- * the preferred leader has been steady. New proposals wait meanwhile, and those in flight finish.
+ * the preferred leader has been steady and is warm. New proposals wait meanwhile, and those in
+ * flight finish.
  */
 final class Handover {
   private final Replica replica;
@@ -41,6 +42,15 @@ final class Handover {
 
   boolean possible() {
     return pipelines.stream().anyMatch(Pipeline::flowing);
+  }
+
+  /** Returns whether there are fit successors, and all of them are cold. */
+  boolean onlyColdSuccessors() {
+    List<Pipeline> fit =
+        pipelines.stream()
+            .filter(peer -> peer.flowing() && peer.fitness() == Fitness.READY)
+            .toList();
+    return !fit.isEmpty() && fit.stream().allMatch(Pipeline::cold);
   }
 
   /** Starts once the state machine is ready. */
@@ -77,6 +87,7 @@ final class Handover {
               .min(
                   Comparator.comparing(Pipeline::fitness)
                       .thenComparing(peer -> !keepsUp(peer))
+                      .thenComparing(Pipeline::cold)
                       .thenComparing(peer -> !isPreferred(peer))
                       .thenComparingLong(peer -> -peer.match()))
               .orElse(null);
@@ -123,6 +134,7 @@ final class Handover {
       escape(better);
     } else if (betterPeerTicks >= Ticks.PREFERRED_STEADY
         && warnings == 0
+        && pipelines.stream().filter(better).noneMatch(Pipeline::cold)
         && !replica.snapshots.lending()) {
       volunteer(HandoverCause.PREFERENCE, better, () -> {});
     }

@@ -29,6 +29,7 @@ final class Pipeline {
   private long rewoundAtSerial;
   private long applied;
   private Fitness fitness = Fitness.NEEDS_SNAPSHOT;
+  private boolean cold;
   private boolean probing;
   private boolean reading;
   private int silentTicks;
@@ -56,6 +57,10 @@ final class Pipeline {
 
   Fitness fitness() {
     return fitness;
+  }
+
+  boolean cold() {
+    return cold;
   }
 
   boolean heardWithin(int ticks) {
@@ -145,6 +150,7 @@ final class Pipeline {
     }
     applied = answer.applied();
     fitness = answer.fitness();
+    cold = answer.cold();
     match = Math.max(match, answer.synced());
     sent = Math.max(sent, answer.held());
     probing = false;

@@ -16,6 +16,7 @@ import io.anabranch.raft.log.FolderDisk;
 import io.anabranch.raft.log.RaftLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +29,8 @@ import java.util.function.Consumer;
 public final class Raft<R> implements RaftGroup<R> {
   /** On a busy machine a handover can run out of time, and an election costs more than another. */
   private static final int HANDOVER_TRIES = 3;
+
+  private static final Duration WARM_SUCCESSOR_PATIENCE = Duration.ofSeconds(20);
 
   private final RaftConfig config;
   private final Scheduler scheduler;
@@ -183,6 +186,11 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
+  public void coldUntil(CompletableFuture<?> warm) {
+    strand.execute(() -> replica.coldUntil(warm));
+  }
+
+  @Override
   public void overrideGate() {
     strand.execute(replica.admission::override);
   }
@@ -198,6 +206,11 @@ public final class Raft<R> implements RaftGroup<R> {
       return;
     }
     strand.execute(replica::retire);
+    long deadline = scheduler.nanos() + WARM_SUCCESSOR_PATIENCE.toNanos();
+    while (scheduler.await(CompletableFuture.supplyAsync(replica::awaitsWarmSuccessor, strand))
+        && scheduler.nanos() - deadline < 0) {
+      scheduler.sleep(Ticks.LENGTH);
+    }
     int tries = 0;
     do {
       scheduler.await(handOver());

@@ -45,6 +45,12 @@ public interface RaftGroup<R> extends AutoCloseable {
   CompletableFuture<Void> handOver();
 
   /**
+   * Says that this replica would lead slowly until the future completes. Until then it leads only
+   * when no other is as well placed, and a leader that is closing waits for it if it has to.
+   */
+  void coldUntil(CompletableFuture<?> warm);
+
+  /**
    * The operator's override: lets a restarted replica vote without hearing from the peers that it
    * waits for. Writes that only those peers hold are lost.
    */
@@ -52,7 +58,10 @@ public interface RaftGroup<R> extends AutoCloseable {
 
   RaftStatus status();
 
-  /** Hands over if leading, and stops. Waits by the scheduler, so it is not for a loop. */
+  /**
+   * Hands over if leading, after up to 20 s for a warm successor, and stops. Waits by the
+   * scheduler, so it is not for a loop.
+   */
   @Override
   void close();
 }

@@ -55,8 +55,11 @@ sealed interface RaftMessage extends Message {
   /**
    * The follower's log matches the leader's through {@code held}, and durably through {@code
    * synced}.
+   *
+   * @param cold it is still {@linkplain RaftGroup#coldUntil getting ready} to lead at full speed
    */
-  record Accepted(long term, long serial, long held, long synced, long applied, Fitness fitness)
+  record Accepted(
+      long term, long serial, long held, long synced, long applied, Fitness fitness, boolean cold)
       implements InTerm {}
 
   /** The follower lacks the previous entry. Its log may match through {@code hint}. */

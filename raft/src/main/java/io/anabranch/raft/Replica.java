@@ -57,6 +57,7 @@ final class Replica {
   private long ticks;
   private int electionTicks;
   private int patience;
+  private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
   private boolean retiring;
   private boolean withdrawn;
   private volatile RaftStatus status;
@@ -316,7 +317,7 @@ final class Replica {
       following.tick();
     }
     if (leadership == null) {
-      if (++electionTicks >= patience + (fitness() == Fitness.READY ? 0 : Ticks.UNFIT_DELAY)) {
+      if (++electionTicks >= patience + reluctance()) {
         stand(false);
       }
     } else if (!leadership.tick()) {
@@ -412,6 +413,29 @@ final class Replica {
     } else {
       done.complete(null);
     }
+  }
+
+  /** Returns whether this replica leads well, and a better successor is worth waiting for. */
+  boolean awaitsWarmSuccessor() {
+    return leadership != null
+        && fitness() == Fitness.READY
+        && leadership.handover().onlyColdSuccessors();
+  }
+
+  void coldUntil(CompletableFuture<?> warm) {
+    warmth = warm;
+  }
+
+  boolean cold() {
+    return !warmth.isDone();
+  }
+
+  /** Returns the ticks for which this replica lets better candidates go first. */
+  private int reluctance() {
+    if (fitness() != Fitness.READY) {
+      return Ticks.UNFIT_DELAY;
+    }
+    return cold() ? Ticks.COLD_DELAY : 0;
   }
 
   private void successorSettled() {

@@ -22,6 +22,9 @@ final class Ticks {
   /** Lets every fit replica time out before one that could only hand over. */
   static final int UNFIT_DELAY = 6;
 
+  /** Short, since both followers may be cold. */
+  static final int COLD_DELAY = 2;
+
   static final int QUORUM_LOST = SECOND;
 
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */

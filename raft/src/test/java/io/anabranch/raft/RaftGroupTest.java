@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @org.junit.jupiter.api.Timeout(30)
 class RaftGroupTest {
   private static final RaftTuning SMALL = new RaftTuning(1 << 10, 16 << 10, 4 << 10, 32 << 10);
+  private static final Duration HEARTBEATS = Duration.ofMillis(600);
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final List<Member> members = new ArrayList<>();
@@ -295,6 +296,52 @@ class RaftGroupTest {
     assertThat(leader()).isSameAs(roomy);
     write(1);
     awaitEverywhere(1);
+  }
+
+  @Test
+  void handoverPassesOverAColdPeer() {
+    start(3);
+    for (int handover = 0; handover < 4; handover++) {
+      Member old = leader();
+      Member warm = followers().getLast();
+      var warming = new CompletableFuture<Void>();
+      followers().getFirst().group.coldUntil(warming);
+      scheduler.sleep(HEARTBEATS);
+      scheduler.await(old.group.handOver());
+      until(() -> old.leading == 0);
+      assertThat(leader()).isSameAs(warm);
+      warming.complete(null);
+    }
+  }
+
+  @Test
+  void closingLeaderServesUntilASuccessorIsWarm() {
+    start(3);
+    Member old = leader();
+    Member first = followers().getLast();
+    var warming = new CompletableFuture<Void>();
+    first.group.coldUntil(warming);
+    followers().getFirst().group.coldUntil(new CompletableFuture<>());
+    scheduler.sleep(HEARTBEATS);
+    var closed = CompletableFuture.runAsync(old.group::close);
+    scheduler.sleep(HEARTBEATS);
+    write(1);
+    assertThat(leader()).isSameAs(old);
+    warming.complete(null);
+    closed.join();
+    until(() -> old.leading == 0);
+    assertThat(leader()).isSameAs(first);
+  }
+
+  @Test
+  void coldPeersStillReplaceALostLeader() {
+    start(3);
+    Member old = leader();
+    followers().forEach(peer -> peer.group.coldUntil(new CompletableFuture<>()));
+    until(() -> members.stream().allMatch(member -> member.group.status().caughtUp()));
+    network.leave(old.config.self());
+    until(() -> leader() != old);
+    assertThat(write(3)).isEqualTo(3);
   }
 
   @Test

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 /** A cluster whose nodes are all processes of this machine, with everything in one folder. */
 public final class LocalCluster {
   private static final Duration START_PATIENCE = Duration.ofMinutes(3);
-  private static final Duration STOP_PATIENCE = Duration.ofSeconds(30);
+  private static final Duration STOP_PATIENCE = Duration.ofSeconds(60);
 
   private final ClusterConfig config;
 

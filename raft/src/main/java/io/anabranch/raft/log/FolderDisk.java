@@ -14,10 +14,21 @@ import java.util.Objects;
 /** A real folder. */
 public final class FolderDisk implements Disk {
   private final Path folder;
+  private final boolean durable;
 
   public FolderDisk(Path folder) throws IOException {
+    this(folder, true);
+  }
+
+  private FolderDisk(Path folder, boolean durable) throws IOException {
     this.folder = folder.toAbsolutePath();
+    this.durable = durable;
     create(this.folder);
+  }
+
+  /** Returns a disk that does not sync its files, for a log that is never opened again. */
+  public static FolderDisk throwaway(Path folder) throws IOException {
+    return new FolderDisk(folder, false);
   }
 
   private static void create(Path folder) throws IOException {
@@ -49,7 +60,8 @@ public final class FolderDisk implements Disk {
             folder.resolve(name),
             StandardOpenOption.CREATE,
             StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+            StandardOpenOption.WRITE),
+        durable);
   }
 
   @Override
@@ -67,7 +79,7 @@ public final class FolderDisk implements Disk {
     sync(folder);
   }
 
-  private record ChannelFile(FileChannel channel) implements File {
+  private record ChannelFile(FileChannel channel, boolean durable) implements File {
     @Override
     public long size() throws IOException {
       return channel.size();
@@ -93,7 +105,9 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      channel.force(false);
+      if (durable) {
+        channel.force(false);
+      }
     }
 
     @Override

@@ -1,0 +1,104 @@
+package io.anabranch.node.warm;
+
+import com.google.common.base.Preconditions;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.client.DatabaseClient;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Plays the parts of a gateway, the catalog and a mirror, so that a stage runs a leader's code. */
+final class Rehearsal {
+  private static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
+  private static final String CHANGE =
+      """
+      ALTER TABLE t ALTER count TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (amount / 5) STORED;
+      CREATE UNIQUE INDEX ON t (amount, id)\
+      """;
+  private static final long ATTEMPT = 1;
+  private static final int BULK_ROWS = 20;
+  private static final int WATCH_MILLIS = 1000;
+  private static final int MOST_WATCHES = 20;
+  private static final int CONTENDED_EVERY = 4;
+
+  private final Stage stage;
+  private final DatabaseClient database;
+  private final Router catalog;
+  private final Router mirror;
+  private final AtomicLong ids = new AtomicLong();
+  private Statements statements;
+  private long rounds;
+
+  Rehearsal(Stage stage) {
+    this.stage = stage;
+    database = stage.open();
+    catalog = stage.join(NodeKind.CATALOG);
+    mirror = stage.join(NodeKind.BRANCH_SHARD);
+    swap(arm(Statements.TABLE));
+    statements = new Statements(database);
+  }
+
+  /** Does once what a leader does seldom: a handover, a cut and a swap, with transactions open. */
+  void rareSteps() {
+    statements.transfer(stage::handOver);
+    statements.bulk(BULK_ROWS);
+    long cut = ids.incrementAndGet();
+    askAll(new CutRequests.Hold(cut));
+    askAll(new CutRequests.Mark(cut));
+    long switchId = arm(CHANGE);
+    statements.singleRows();
+    statements.transfer(() -> swap(switchId));
+    statements = new Statements(database);
+  }
+
+  /** Does what a leader does all the time. */
+  void round() {
+    statements.singleRows();
+    statements.transfer(() -> {});
+    if (rounds++ % CONTENDED_EVERY == 0) {
+      statements.contend();
+      mirror.ask(0, new FeedRequests.ReadLog(database.positions().getFirst(), 0, 0));
+    }
+  }
+
+  private long arm(String ddl) {
+    Schema schema = database.refreshSchema();
+    var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 0);
+    var plan =
+        new SwitchPlan(schema.version(), SchemaEditor.apply(schema, ddl, context).change(), null);
+    long switchId = ids.incrementAndGet();
+    askAll(new SwitchRequests.Begin(DATABASE, switchId, plan));
+    var watch = new SwitchRequests.Watch(DATABASE, switchId, WATCH_MILLIS);
+    for (int watches = 1;
+        askAll(watch).stream().anyMatch(shard -> shard.phase() != Phase.READY);
+        watches++) {
+      Preconditions.checkState(watches < MOST_WATCHES, "the build did not end");
+    }
+    askAll(new SwitchRequests.Arm(DATABASE, switchId, ATTEMPT));
+    return switchId;
+  }
+
+  private void swap(long switchId) {
+    Outcome outcome =
+        catalog.ask(
+            SwitchRequests.DECISION_SHARD,
+            new SwitchRequests.Decide(DATABASE, switchId, ATTEMPT, Outcome.COMMIT));
+    askAll(new SwitchRequests.Finish(DATABASE, switchId, ATTEMPT, outcome));
+  }
+
+  private <R> List<R> askAll(Request<R> request) {
+    return stage.scheduler().await(catalog.callAll(request, Router.PATIENCE));
+  }
+}

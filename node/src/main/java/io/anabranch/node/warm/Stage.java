@@ -1,0 +1,127 @@
+package io.anabranch.node.warm;
+
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.branching.production.ProductionRole;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Transport;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.client.DatabaseClient;
+import io.anabranch.raft.Raft;
+import io.anabranch.raft.RaftConfig;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftTuning;
+import io.anabranch.raft.StateMachine;
+import io.anabranch.raft.log.FolderDisk;
+import io.anabranch.shard.ShardConfig;
+import io.anabranch.shard.ShardServer;
+import io.anabranch.store.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Two throwaway shards inside this process. They share only code with the real ones: their threads
+ * descend from the thread that makes the stage, and have its priority.
+ */
+final class Stage implements java.io.Closeable {
+  private static final List<List<NodeId>> SHARDS =
+      List.of(
+          List.of(new NodeId("rehearsal-1"), new NodeId("rehearsal-2")),
+          List.of(new NodeId("rehearsal-3")));
+  private static final RaftTuning SMALL_LOG = new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20);
+
+  private final Path folder;
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final Storage storage = Storage.simulated(scheduler);
+  private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final Map<NodeId, ShardServer> servers = new LinkedHashMap<>();
+  private final Router gateway = join(NodeKind.PRODUCTION_GATEWAY);
+
+  Stage(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Starts the shards, and returns a gateway's view of them. */
+  DatabaseClient open() {
+    for (int shard = 0; shard < SHARDS.size(); shard++) {
+      for (NodeId member : SHARDS.get(shard)) {
+        start(shard, member);
+      }
+    }
+    return new ClusterClient(gateway, scheduler).database(DatabaseId.PRODUCTION);
+  }
+
+  Scheduler scheduler() {
+    return scheduler;
+  }
+
+  /** Adds the one node of a kind that calls the shards. */
+  Router join(NodeKind kind) {
+    return new Router(network.join(new NodeId("rehearsal-" + kind), kind), scheduler, SHARDS);
+  }
+
+  void handOver() {
+    gateway.ask(0, new ShardRequests.ReadPosition(DatabaseId.PRODUCTION));
+    scheduler.await(Objects.requireNonNull(servers.get(gateway.leader(0))).raft().handOver());
+  }
+
+  @Override
+  public void close() throws IOException {
+    servers.values().forEach(ShardServer::close);
+    network.close();
+    storage.close();
+    scheduler.shutDown();
+    DurableFiles.delete(folder);
+  }
+
+  private void start(int shard, NodeId member) {
+    Transport transport = network.join(member, NodeKind.PRODUCTION_SHARD);
+    var config =
+        new ShardConfig(
+            folder.resolve(member.name()),
+            shard,
+            NodeKind.PRODUCTION_SHARD,
+            SHARDS,
+            SHARDS.get(shard).getFirst(),
+            SMALL_LOG);
+    var retention = new LogRetention(1 << 20, Duration.ofMinutes(1));
+    servers.put(
+        member,
+        ShardServer.start(
+            config,
+            transport,
+            scheduler,
+            storage,
+            host -> new ProductionRole(host, transport, retention),
+            Stage::openUnsynced));
+  }
+
+  /** Syncs for nothing would queue with those of the real log. */
+  private static <R> RaftGroup<R> openUnsynced(
+      RaftConfig config,
+      Transport transport,
+      Scheduler scheduler,
+      Loop loop,
+      StateMachine<R> machine) {
+    try {
+      var disk = FolderDisk.throwaway(config.folder().resolve("log"));
+      return new Raft<>(config, transport, scheduler, loop, machine, disk);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

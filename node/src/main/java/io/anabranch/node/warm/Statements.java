@@ -1,0 +1,122 @@
+package io.anabranch.node.warm;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.Sharding;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.client.DatabaseClient;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Plan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A rehearsal's statements on one version of its table, planned as a gateway would plan them. */
+final class Statements {
+  static final String TABLE =
+      """
+      CREATE TABLE t (id bigint PRIMARY KEY, amount bigint NOT NULL CHECK (amount > 0),
+        count integer, memo varchar(64));
+      CREATE INDEX ON t (id, amount)\
+      """;
+
+  private static final int SHARDS = 2;
+  private static final List<Type> PARAMETERS = List.of(Type.BIGINT);
+
+  private final DatabaseClient database;
+  private final Session session;
+  private final Table table;
+  private final RowCodec codec;
+  private final Plan insert;
+  private final Plan update;
+  private final Plan select;
+  private final Plan delete;
+  private final Arguments one;
+  private long lastId;
+
+  Statements(DatabaseClient database) {
+    this.database = database;
+    session = database.session();
+    Schema schema = database.refreshSchema();
+    lastId = schema.version() << 32;
+    table = schema.table("t");
+    codec = new RowCodec(table.layout());
+    Column column = table.columns().get(1);
+    Expr amount = column.reference();
+    List<Expr> operands = List.of(amount, new Expr.Parameter(Type.BIGINT, 0));
+    List<Expr> all = table.columns().stream().<Expr>map(Column::reference).toList();
+    var source = new Operation.Source(table.id(), null, false, Typing.operator(">=", operands));
+    var raise = new Operation.Assignment(column.id(), Typing.operator("+", operands));
+    insert = plan(schema, new Operation.Insert(table.id(), null, List.of()));
+    update = plan(schema, new Operation.Update(source, List.of(raise), all));
+    select = plan(schema, new Operation.Select(source, all, List.of(), Operation.Locking.NONE));
+    delete = plan(schema, new Operation.Delete(source, List.of()));
+    one = insert.arguments(List.of(1L), Environment.DEFAULT);
+  }
+
+  /** Inserts, updates, reads and deletes a row, each outside a transaction. */
+  void singleRows() {
+    Bytes row = newRow(0);
+    session.execute(insert, Map.of(0, one.withRows(List.of(row)))).close();
+    for (Plan plan : List.of(update, select, delete)) {
+      session.execute(plan, byKey(0, row)).close();
+    }
+  }
+
+  /** Commits a transaction on every shard, with something else done while it is open. */
+  void transfer(Runnable meanwhile) {
+    Transaction transaction = session.begin();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      Bytes row = newRow(shard);
+      transaction.execute(insert, Map.of(shard, one.withRows(List.of(row)))).close();
+      transaction.execute(update, byKey(shard, row)).close();
+    }
+    meanwhile.run();
+    transaction.commit();
+  }
+
+  /** Has one transaction wait for another's lock on a row, and roll back. */
+  void contend() {
+    Bytes row = newRow(0);
+    Transaction holder = session.begin();
+    holder.execute(insert, Map.of(0, one.withRows(List.of(row)))).close();
+    Transaction waiter = database.session().begin();
+    Transaction.Running waiting = waiter.start(update, byKey(0, row));
+    holder.commit();
+    waiting.await().close();
+    waiter.rollback();
+  }
+
+  /** Inserts many rows at once, and reads the whole table. */
+  void bulk(int rows) {
+    List<Bytes> batch = IntStream.range(0, rows).mapToObj(_ -> newRow(0)).toList();
+    session.execute(insert, Map.of(0, one.withRows(batch))).close();
+    session.execute(select, Map.of(0, one)).close();
+  }
+
+  private Bytes newRow(int shard) {
+    do {
+      lastId++;
+    } while (Sharding.shardOf(Type.BIGINT, lastId, SHARDS) != shard);
+    List<Object> values = List.of(lastId, 1L, 1L, "memo " + lastId);
+    return codec.encode(Arrays.asList(Arrays.copyOf(values.toArray(), table.columns().size())));
+  }
+
+  private Map<Integer, Arguments> byKey(int shard, Bytes row) {
+    return Map.of(shard, one.withKeys(List.of(codec.key(row))));
+  }
+
+  private static Plan plan(Schema schema, Operation operation) {
+    return new Plan(schema.version(), operation, PARAMETERS);
+  }
+}

@@ -1,0 +1,141 @@
+package io.anabranch.node.warm;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Scheduler;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets a node ready to lead. A follower never runs a leader's code, and the JVM runs new code
+ * several times slower, so a node that took over unprepared could fall behind its writes for
+ * seconds.
+ *
+ * <p>A failure here, such as a full disk, costs only speed.
+ */
+public final class WarmUp implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final Duration LOOK = Duration.ofMillis(500);
+
+  /** Even a cold leader keeps up with fewer than this in a look. */
+  private static final int BUSY_ENTRIES = 50;
+
+  /** The JVM optimizes a method after so many calls. */
+  private static final int FEWEST_ROUNDS = 5_000;
+
+  private static final Duration LONGEST = Duration.ofMinutes(3);
+  private static final Duration QUIET_FOR = Duration.ofSeconds(2);
+
+  /** The compiler is quiet when it works for less than one part in so many of the time. */
+  private static final int QUIET_PARTS = 3;
+
+  private final Path folder;
+  private final Scheduler scheduler;
+  private CompletableFuture<?> rehearsing = CompletableFuture.completedFuture(null);
+  private volatile boolean closed;
+
+  public WarmUp(Path folder, Scheduler scheduler) {
+    this.folder = folder;
+    this.scheduler = scheduler;
+  }
+
+  /** Runs each of a leader's steps once, which loads and links its classes. Blocks. */
+  public void link() {
+    scheduler.await(
+        rehearse(
+            Thread.NORM_PRIORITY,
+            rehearsal -> {
+              rehearsal.round();
+              rehearsal.rareSteps();
+            }));
+  }
+
+  /**
+   * Waits until the replicas are busy, and then has the code of writes compiled, with time that the
+   * node can spare. They count as cold meanwhile. A node that leads is warmed by its own work.
+   */
+  public void compileOnceBusy(List<RaftGroup<?>> replicas) {
+    long before = entries(replicas);
+    scheduler.after(LOOK).thenRun(() -> look(replicas, before));
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture<?> last;
+    synchronized (this) {
+      closed = true;
+      last = rehearsing;
+    }
+    scheduler.await(last);
+  }
+
+  private synchronized void look(List<RaftGroup<?>> replicas, long before) {
+    if (closed) {
+      return;
+    }
+    if (entries(replicas) - before < BUSY_ENTRIES || leadsAny(replicas)) {
+      compileOnceBusy(replicas);
+      return;
+    }
+    CompletableFuture<?> warm =
+        rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas));
+    replicas.forEach(replica -> replica.coldUntil(warm));
+    rehearsing = warm;
+  }
+
+  private void repeat(Rehearsal rehearsal, List<RaftGroup<?>> replicas) {
+    long start = scheduler.nanos();
+    int rounds = 0;
+    boolean warm = false;
+    while (!warm && scheduler.nanos() - start < LONGEST.toNanos()) {
+      long since = scheduler.nanos();
+      long compiled = compilerMillis();
+      for (; scheduler.nanos() - since < QUIET_FOR.toNanos(); rounds++) {
+        if (closed || leadsAny(replicas)) {
+          return;
+        }
+        rehearsal.round();
+      }
+      warm =
+          rounds >= FEWEST_ROUNDS
+              && (compilerMillis() - compiled) * QUIET_PARTS < QUIET_FOR.toMillis();
+    }
+    LOG.info(
+        "Ready to lead, after {} s of warm-up",
+        Duration.ofNanos(scheduler.nanos() - start).toSeconds());
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  private CompletableFuture<?> rehearse(int priority, Consumer<Rehearsal> play) {
+    return CompletableFuture.runAsync(
+        () -> {
+          Failpoints.ignoreThisThread();
+          try (var stage = new Stage(folder)) {
+            play.accept(new Rehearsal(stage));
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("Could not rehearse leading a shard", e);
+          }
+        },
+        Thread.ofPlatform().daemon().name("rehearsal").priority(priority)::start);
+  }
+
+  private static long entries(List<RaftGroup<?>> replicas) {
+    return replicas.stream().mapToLong(replica -> replica.status().lastIndex()).sum();
+  }
+
+  private static boolean leadsAny(List<RaftGroup<?>> replicas) {
+    return replicas.stream().anyMatch(replica -> replica.status().role() == RaftStatus.Role.LEADER);
+  }
+
+  private static long compilerMillis() {
+    return ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+  }
+}

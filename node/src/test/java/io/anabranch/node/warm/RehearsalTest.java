@@ -1,0 +1,53 @@
+package io.anabranch.node.warm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SystemScheduler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node only logs a rehearsal's failure, so this is where one shows. */
+@Timeout(120)
+class RehearsalTest {
+  private final Set<String> reached = ConcurrentHashMap.newKeySet();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void listen() {
+    Failpoints.listen(reached::add);
+  }
+
+  @AfterEach
+  void stopListening() {
+    Failpoints.listen(null);
+  }
+
+  @Test
+  void goesThroughEveryStepOfALeader() throws IOException {
+    try (var stage = new Stage(folder.resolve("stage"))) {
+      var rehearsal = new Rehearsal(stage);
+      rehearsal.rareSteps();
+      rehearsal.round();
+    }
+    assertThat(reached)
+        .contains(
+            "commit.prepared", "cut.marked", "build.verified", "switch.armed", "switch.swapped");
+  }
+
+  @Test
+  void leavesNoFilesAndTripsNoFailpoint() {
+    try (var warmUp = new WarmUp(folder.resolve("stage"), new SystemScheduler())) {
+      warmUp.link();
+    }
+    assertThat(reached).isEmpty();
+    assertThat(folder).isEmptyDirectory();
+  }
+}
