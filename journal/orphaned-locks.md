@@ -35,9 +35,8 @@ participant's inquiry makes that shard ask the gateway.
 A refused connection means that the gateway has exited, unless it has a connection open to the leader: then a firewall refused. Silence
 means nothing, so a machine that is down still costs 5 s.
 
-The leader must know whom to ask, also about a copy from the log. A new field in the copy would stop replicas of the earlier version
-during a rolling upgrade. So the random number in a gateway's transaction ids now starts with 24 bits of a hash of its name. If two
-known nodes share those bits, neither is asked.
+The leader must know whom to ask, also about a copy from the log. To leave the stored copy as it is, the random number in a gateway's
+transaction ids now starts with 24 bits of a hash of its name. If two known nodes share those bits, neither is asked.
 
 Rollbacks, also to a savepoint, are now repeated for 20 s, of which the client waits for one. A late first statement is checked against
 the receipts in the log, which every leader has. That also took a map update out of each commit.

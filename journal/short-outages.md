@@ -20,7 +20,8 @@ and again on each retry, and would fire on any starved machine. So the test is w
 **A deaf leader**, whose port is blocked, held writes for 1.3 s. Its own connections still carried heartbeats, and the answers
 travel on the followers' connections. So it was replaced only after it had resigned, at 1 s. Resigning sooner, or inviting a follower,
 would depose a sound leader whenever its followers pause. Instead it falls silent after 250 ms. Followers that run then elect another,
-and those that paused have counted no ticks, and answer. In 48 simulated runs, the longest statement was under 0.7 s.
+and those that paused have counted no ticks, and answer. Five such faults on a busy machine then held writes for 513 to 815 ms,
+where five kills of a leader took 351 to 416 ms.
 
 ## The pause of a planned restart
 

@@ -108,7 +108,8 @@ class RouterTest {
 
     idle.expectSuccessor(0);
 
-    assertThat(idle.call(0, new Ping(false))).succeedsWithin(Duration.ofSeconds(30));
+    assertThat(idle.call(0, new Ping(false), Duration.ofHours(1)))
+        .succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test

@@ -106,6 +106,7 @@ class CommitProtocolTest extends ShardsTest {
     t.set(0, 2, "v", "0").count(transaction);
     shards.isolate(Shards.GATEWAY);
     transaction.rollbackTo(savepoint);
+    shards.scheduler.sleep(Duration.ofMillis(300));
     shards.heal();
 
     Session other = shards.session();
