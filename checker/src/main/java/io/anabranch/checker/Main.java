@@ -4,11 +4,13 @@ import com.google.common.base.Preconditions;
 import io.anabranch.checker.check.Verdict;
 import io.anabranch.checker.faults.FaultRun;
 import io.anabranch.checker.faults.Lane;
-import io.anabranch.checker.faults.Scenario;
+import io.anabranch.checker.faults.Part;
+import io.anabranch.checker.faults.Turn;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
 import io.anabranch.checker.workload.Patience;
+import io.anabranch.checker.workload.Priority;
 import io.anabranch.checker.workload.Tool;
 import io.anabranch.checker.workload.Workload;
 import java.io.IOException;
@@ -37,7 +39,10 @@ public final class Main {
 
   public static void main(String[] arguments) {
     System.exit(
-        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+        new CommandLine(new Main())
+            .registerConverter(Part.class, Part::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Command(name = "record", description = "Run the workload on a cluster, and write its history.")
@@ -59,7 +64,7 @@ public final class Main {
     try (var history = new History(file);
         var workload =
             new Workload(
-                new Tool(LAUNCHER, folder),
+                new Tool(LAUNCHER, folder, Priority.LOWER),
                 history,
                 "check" + Instant.now().getEpochSecond(),
                 seed,
@@ -120,6 +125,11 @@ public final class Main {
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,
       @Option(
+              names = "--part",
+              defaultValue = "1/1",
+              description = "Play only this stretch of the lane's faults.")
+          Part part,
+      @Option(
               names = "--only",
               defaultValue = ".*",
               description = "A regular expression for the faults' names.")
@@ -127,8 +137,9 @@ public final class Main {
       @Option(names = "--ignore-stalls", description = "For a busy machine.") boolean ignoreStalls)
       throws IOException, SQLException {
     var lane = new Lane(kinds, number, seed);
-    List<Scenario> share = lane.deal(only, count);
-    var run = new FaultRun(LAUNCHER, folder, lane, true);
+    List<Turn> share = part.cut(lane.turns(lane.deal(only, count)));
+    var run =
+        new FaultRun(LAUNCHER, folder, lane, true, ignoreStalls ? Priority.LOWER : Priority.IDLE);
     return report(
         Verdict.of(run.play(share, Instant.now().plusSeconds(60L * minutes)), !ignoreStalls));
   }

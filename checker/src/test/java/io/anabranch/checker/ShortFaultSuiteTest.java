@@ -9,6 +9,7 @@ import io.anabranch.checker.faults.FaultRun;
 import io.anabranch.checker.faults.Lane;
 import io.anabranch.checker.faults.Scenarios;
 import io.anabranch.checker.history.Event;
+import io.anabranch.checker.workload.Priority;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,11 +46,12 @@ class ShortFaultSuiteTest {
   @BeforeAll
   static void playFaults() throws Exception {
     Path folder = Files.createTempDirectory(Path.of("target"), "faults-");
+    var lane = new Lane(List.of(Lane.Kind.PLAIN), 0, 1);
     history =
-        new FaultRun(
-                Path.of("..", "anabranch"), folder, new Lane(List.of(Lane.Kind.PLAIN), 0, 1), false)
+        new FaultRun(Path.of("..", "anabranch"), folder, lane, false, Priority.LOWER)
             .play(
-                FAULTS.stream().map(name -> Scenarios.matching(name).getFirst()).toList(),
+                lane.turns(
+                    FAULTS.stream().map(name -> Scenarios.matching(name).getFirst()).toList()),
                 Instant.MAX);
     unplanted = Verdict.of(history, true).findings();
   }

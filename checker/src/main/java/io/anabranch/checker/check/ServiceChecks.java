@@ -6,11 +6,13 @@ import io.anabranch.checker.history.Event.Fault;
 import io.anabranch.checker.history.Event.Write;
 import io.anabranch.checker.history.Span;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Checks errors, stalls and recovery: what a fault may cost, and what nothing else may. */
@@ -44,6 +46,22 @@ final class ServiceChecks {
   private final Findings findings;
   private final List<Fault> faults;
   private final Map<Integer, Span> swaps = new HashMap<>();
+
+  /** The time that a fault may hold a statement. */
+  private record Pause(Rule rule, int limitMillis) {
+    static Optional<Pause> promisedFor(Fault fault) {
+      if (fault.kind().matches(LEADER_LOSS)) {
+        return Optional.of(new Pause(Rule.LEADER_LOSS_IS_BRIEF, LEADER_LOSS_MILLIS));
+      }
+      return fault.kind().matches(PLANNED_RESTART)
+          ? Optional.of(new Pause(Rule.RESTART_IS_BRIEF, PLANNED_RESTART_MILLIS))
+          : Optional.empty();
+    }
+
+    boolean allows(Span statement) {
+      return statement.millis() < limitMillis;
+    }
+  }
 
   ServiceChecks(Events events, Findings findings) {
     this.events = events;
@@ -177,44 +195,49 @@ final class ServiceChecks {
   }
 
   void checkStalls() {
-    List<Event.Hiccup> hiccups = events.all(Event.Hiccup.class);
-    for (Write write : calmWrites()) {
-      if (write.slowest().millis() > LONGEST_BLOCK_MILLIS) {
-        long idle =
-            hiccups.stream()
-                .map(Event.Hiccup::span)
-                .filter(write.slowest()::overlaps)
-                .mapToLong(Span::millis)
-                .sum();
-        findings.require(
-            false,
-            Rule.NO_WRITE_BLOCKED,
-            "write",
-            write.id(),
-            "at",
-            write.slowest(),
-            "(the checker itself stood still for",
-            idle,
-            "ms; merging:",
-            duringSwap(write.slowest()) + ")");
-      }
+    for (Write write : blockedWrites()) {
+      findings.require(
+          false,
+          Rule.NO_WRITE_BLOCKED,
+          "write",
+          write.id(),
+          "at",
+          write.slowest(),
+          "(merging:",
+          duringSwap(write.slowest()) + ")");
     }
   }
 
   /** Checks the two faults whose cost is promised. */
   void checkPauses() {
     for (Fault fault : faults) {
-      if (fault.kind().matches(LEADER_LOSS)) {
-        Span longest = longestWrite(fault);
-        findings.require(
-            longest.millis() < LEADER_LOSS_MILLIS, Rule.LEADER_LOSS_IS_BRIEF, longest, "in", fault);
-      }
-      if (fault.kind().matches(PLANNED_RESTART)) {
-        Span longest = longestWrite(fault);
-        findings.require(
-            longest.millis() < PLANNED_RESTART_MILLIS, Rule.RESTART_IS_BRIEF, longest, "in", fault);
-      }
+      Pause.promisedFor(fault)
+          .ifPresent(pause -> {
+            Span longest = longestWrite(fault);
+            findings.require(pause.allows(longest), pause.rule(), longest, "in", fault);
+          });
     }
+  }
+
+  /** Returns the writes that break one of the three rules on time. */
+  List<Write> overLimit() {
+    List<Write> writes = events.all(Write.class);
+    var slow = new ArrayList<>(blockedWrites());
+    for (Fault fault : faults) {
+      Pause.promisedFor(fault)
+          .ifPresent(pause ->
+              writes.stream()
+                  .filter(write ->
+                      !pause.allows(write.slowest()) && fault.span().overlaps(write.slowest()))
+                  .forEach(slow::add));
+    }
+    return slow;
+  }
+
+  private List<Write> blockedWrites() {
+    return calmWrites().stream()
+        .filter(write -> write.slowest().millis() > LONGEST_BLOCK_MILLIS)
+        .toList();
   }
 
   /** Returns the slowest statement of a write that met the fault. */

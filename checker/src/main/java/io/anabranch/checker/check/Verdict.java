@@ -32,7 +32,11 @@ public record Verdict(Findings findings, String summary) {
       service.checkPauses();
       service.checkIdleTransactions();
     }
-    return new Verdict(findings, counts(events, service) + pauses(events, service));
+    return new Verdict(
+        findings,
+        counts(events, service)
+            + pauses(events, service)
+            + new Stalls(events).describe(service.overLimit()));
   }
 
   public boolean passed() {

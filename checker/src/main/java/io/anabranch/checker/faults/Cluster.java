@@ -3,6 +3,7 @@ package io.anabranch.checker.faults;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.workload.Patience;
+import io.anabranch.checker.workload.Priority;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -36,6 +37,7 @@ final class Cluster implements AutoCloseable {
   private final Lane lane;
   private final Path launcher;
   private final History history;
+  private final Priority priority;
   private final @Nullable Network network;
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final Map<String, Integer> monitorPorts = new HashMap<>();
@@ -46,13 +48,20 @@ final class Cluster implements AutoCloseable {
   private int nextPort = FIRST_LOOPBACK_PORT;
 
   /** With a network, each node also gets a file system of its own. */
-  Cluster(Path folder, Lane lane, Path launcher, History history, @Nullable Network network)
+  Cluster(
+      Path folder,
+      Lane lane,
+      Path launcher,
+      History history,
+      @Nullable Network network,
+      Priority priority)
       throws IOException {
     this.folder = folder;
     this.lane = lane;
     this.launcher = launcher.toAbsolutePath();
     this.history = history;
     this.network = network;
+    this.priority = priority;
     Files.createDirectories(folder.resolve("logs"));
     file.append(
         "version = 1\nshards = %d\nlog_retention = '%d'\n"
@@ -225,8 +234,7 @@ final class Cluster implements AutoCloseable {
             network == null ? List.of() : List.of("ip", "netns", "exec", namespace));
     namespaces.put(id, namespace);
     if (side != Side.PRODUCTION) {
-      // They would have machines of their own, where they could take no time from production.
-      words.addAll(List.of("nice", "-n", "5"));
+      words.addAll(priority.prefix());
     }
     words.addAll(
         List.of(

@@ -5,6 +5,7 @@ import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
 import io.anabranch.checker.workload.Commands;
 import io.anabranch.checker.workload.Patience;
+import io.anabranch.checker.workload.Priority;
 import io.anabranch.checker.workload.Tool;
 import io.anabranch.checker.workload.Workload;
 import java.io.IOException;
@@ -13,14 +14,13 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.List;
-import java.util.SplittableRandom;
 
 /**
  * Starts a cluster in a new folder, and plays faults on it one after another under the workload.
  *
  * @param isolated whether each node gets its own network and file system, which needs root
  */
-public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated) {
+public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated, Priority priority) {
   /** After all nodes are up, the time for clients and nodes to connect again. */
   private static final int SETTLE_MILLIS = 2000;
 
@@ -28,10 +28,9 @@ public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated) 
    * Returns the history, which is also left in the folder with the nodes' logs. No fault begins
    * after {@code lastStart}.
    */
-  public List<Event> play(List<Scenario> scenarios, Instant lastStart)
-      throws IOException, SQLException {
+  public List<Event> play(List<Turn> turns, Instant lastStart) throws IOException, SQLException {
     Path file = Files.createDirectories(folder).resolve("history.jsonl");
-    var tool = new Tool(launcher, folder);
+    var tool = new Tool(launcher, folder, priority);
     try (var history = new History(file);
         var cluster =
             new Cluster(
@@ -39,22 +38,27 @@ public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated) 
                 lane,
                 launcher,
                 history,
-                isolated ? new Network(lane.kind() == Lane.Kind.TLS) : null)) {
+                isolated ? new Network(lane.kind() == Lane.Kind.TLS) : null,
+                priority)) {
       cluster.recover();
       new ExtraLoad(new Commands(tool, history).url(Event.PRODUCTION)).createTable();
       try (var workload =
           new Workload(
-              new Tool(launcher, folder), history, "check", lane.ownSeed(), lane.kind().load())) {
+              new Tool(launcher, folder, priority),
+              history,
+              "check",
+              lane.ownSeed(),
+              lane.kind().load())) {
         if (lane.kind() == Lane.Kind.TLS) {
           List<Machine> replicas = cluster.replicas(Side.PRODUCTION);
           history.add(cluster.network().overhear(replicas.get(0), replicas.get(1)));
         }
-        var random = new SplittableRandom(lane.ownSeed());
-        for (Scenario scenario : scenarios) {
-          Patience.sleep(random.nextInt(2000));
+        for (Turn turn : turns) {
+          Patience.sleep(turn.calmMillis());
           if (Instant.now().isAfter(lastStart)
               || workload.isBroken()
-              || !play(scenario, new Stage(cluster, workload, history, random.split()), history)) {
+              || !play(
+                  turn.scenario(), new Stage(cluster, workload, history, turn.random()), history)) {
             break;
           }
         }

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  */
 public record Lane(List<Kind> kinds, int number, long seed) {
   private static final int PEAK_RATE = 750;
+  private static final int LONGEST_CALM_MILLIS = 2000;
   private static final String PROMISED =
       "(kill|pause|isolate|power loss on) production leader|restart production leader.*";
   private static final String IN_A_COPY =
@@ -60,6 +61,14 @@ public record Lane(List<Kind> kinds, int number, long seed) {
     List<Scenario> share = endless.limit(count).toList();
     Preconditions.checkArgument(!share.isEmpty(), "no fault matches %s", only);
     return share;
+  }
+
+  /** Gives each fault its choices, which depend only on the seed and its place in the lane. */
+  public List<Turn> turns(List<Scenario> scenarios) {
+    var random = new SplittableRandom(ownSeed());
+    return scenarios.stream()
+        .map(scenario -> new Turn(scenario, random.nextInt(LONGEST_CALM_MILLIS), random.split()))
+        .toList();
   }
 
   Kind kind() {

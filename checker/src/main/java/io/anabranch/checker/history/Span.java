@@ -18,6 +18,10 @@ public record Span(long start, long end) {
     return (end - start) / 1000;
   }
 
+  public long millisWithin(Span other) {
+    return Math.max(0, new Span(Math.max(start, other.start), Math.min(end, other.end)).millis());
+  }
+
   public boolean overlaps(Span other) {
     return start <= other.end && other.start <= end;
   }

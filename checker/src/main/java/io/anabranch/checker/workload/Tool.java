@@ -20,6 +20,7 @@ public final class Tool {
   private static final JsonMapper JSON = new JsonMapper();
   private final Path launcher;
   private final Path folder;
+  private final Priority priority;
   private final Set<Process> running = ConcurrentHashMap.newKeySet();
 
   /** What a command gave. The JSON is missing if the command was killed. */
@@ -33,7 +34,8 @@ public final class Tool {
     }
   }
 
-  public Tool(Path launcher, Path folder) {
+  public Tool(Path launcher, Path folder, Priority priority) {
+    this.priority = priority;
     this.launcher = launcher.toAbsolutePath();
     this.folder = folder.toAbsolutePath();
   }
@@ -44,9 +46,8 @@ public final class Tool {
   }
 
   public Answer run(String... arguments) {
-    var command =
-        new ArrayList<>(
-            List.of("nice", "-n", "5", launcher.toString(), "--dir", folder.toString(), "--json"));
+    var command = new ArrayList<>(priority.prefix());
+    command.addAll(List.of(launcher.toString(), "--dir", folder.toString(), "--json"));
     command.addAll(List.of(arguments));
     try {
       Process process =

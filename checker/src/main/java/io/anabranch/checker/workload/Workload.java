@@ -59,6 +59,7 @@ public final class Workload implements AutoCloseable {
     var loader = new Loader(url, tables, history, shards);
     clients = new Crew(history);
     control = new Crew(history);
+    clients.repeat("hiccup meter", 0, this::measureHiccup, () -> {});
     var random = new SplittableRandom(seed);
     for (int i = 0; i < CLIENTS; i++) {
       startTraffic(random.split());
@@ -71,7 +72,6 @@ public final class Workload implements AutoCloseable {
     }
     startReaders(random.split());
     clients.repeat("loader", 0, loader::step, loader::close);
-    clients.repeat("hiccup meter", 0, this::measureHiccup, () -> {});
     cycles = new Cycles(commands, tables, history, connect(), random.split());
     control.repeat("cycles", 0, cycles::runOne, cycles::finish);
   }
