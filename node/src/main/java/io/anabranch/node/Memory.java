@@ -1,5 +1,6 @@
 package io.anabranch.node;
 
+import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.NodeConfig;
 import java.util.ArrayList;
@@ -49,10 +50,13 @@ public final class Memory {
     options.addAll(
         node.role() == NodeRole.CATALOG
             ? List.of("-XX:+UseSerialGC", "-Xms32m", "-XX:TieredStopAtLevel=1")
-            : List.of(
-                "-XX:+UseZGC",
-                "-Xms" + Math.min(softHeap, 128) + "m",
-                "-XX:SoftMaxHeapSize=" + softHeap + "m"));
+            : List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=" + softHeap + "m"));
+    if (node.cluster() == Cluster.PRODUCTION) {
+      // Writes wait for a collection that has to get its pages from the system first.
+      options.addAll(List.of("-Xms" + softHeap + "m", "-XX:+AlwaysPreTouch"));
+    } else if (node.role() != NodeRole.CATALOG) {
+      options.add("-Xms" + Math.min(softHeap, 128) + "m");
+    }
     if (node.role() == NodeRole.SHARD) {
       options.addAll(QUIET_COMPILER);
     }
