@@ -176,6 +176,10 @@ final class Cluster implements AutoCloseable {
     return status(machine).get("up").asBoolean();
   }
 
+  boolean leads(Machine machine) {
+    return !led(status(machine)).isEmpty();
+  }
+
   @Override
   public void close() {
     all().forEach(Machine::retire);

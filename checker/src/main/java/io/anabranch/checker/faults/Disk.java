@@ -2,8 +2,11 @@ package io.anabranch.checker.faults;
 
 import com.google.common.base.Preconditions;
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
@@ -12,8 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /** A node's data folder, and what can befall it. The node must not be running, unless noted. */
 final class Disk {
@@ -97,13 +100,10 @@ final class Disk {
   /** Lists the table files. The node must be paused. */
   Set<TableFile> tableFiles() throws IOException {
     var found = new HashSet<TableFile>();
-    try (Stream<Path> files = Files.walk(data())) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
-        var about = Files.readAttributes(file, BasicFileAttributes.class);
-        found.add(
-            new TableFile(
-                Files.getAttribute(file, "unix:ino"), about.creationTime(), about.size()));
-      }
+    for (Path file : matching("**.sst")) {
+      var about = Files.readAttributes(file, BasicFileAttributes.class);
+      found.add(
+          new TableFile(Files.getAttribute(file, "unix:ino"), about.creationTime(), about.size()));
     }
     return found;
   }
@@ -141,11 +141,38 @@ final class Disk {
     return 1;
   }
 
-  private List<Path> matching(String pattern) throws IOException {
+  /**
+   * Lists the files whose path matches, apart from those of rehearsals. The node may be running.
+   */
+  List<Path> matching(String pattern) throws IOException {
     var matcher = root.getFileSystem().getPathMatcher("glob:" + pattern);
-    try (Stream<Path> all = Files.walk(data())) {
-      return all.filter(matcher::matches).sorted().toList();
-    }
+    var found = new TreeSet<Path>();
+    Files.walkFileTree(
+        data(),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes about) {
+            return folder.equals(data().resolve("scratch"))
+                ? FileVisitResult.SKIP_SUBTREE
+                : FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes about) {
+            if (matcher.matches(file)) {
+              found.add(file);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+            return e instanceof NoSuchFileException
+                ? FileVisitResult.CONTINUE
+                : super.visitFileFailed(file, e);
+          }
+        });
+    return List.copyOf(found);
   }
 
   /** Makes a new file, since a snapshot's files are hard links to the store's. */

@@ -1,6 +1,7 @@
 package io.anabranch.checker.faults;
 
 import io.anabranch.checker.history.Event;
+import io.anabranch.checker.history.Span;
 import io.anabranch.checker.workload.Cycles.Course;
 import io.anabranch.checker.workload.Patience;
 import java.io.IOException;
@@ -21,6 +22,9 @@ public final class Scenarios {
 
   private static final String SEED_FILES = "**/role/**.sst";
   private static final int LEADER_RETURN_MILLIS = 10_000;
+
+  /** A node warms up before it leads. One that is no shard's first choice never leads again. */
+  private static final int LATEST_RETURN_MILLIS = 120_000;
 
   private final List<Scenario> all = new ArrayList<>();
 
@@ -75,13 +79,7 @@ public final class Scenarios {
             Patience.until("a command to kill", stage.tool()::killRunning);
           }
         });
-    add(
-        "restart production leader, until it leads again",
-        stage -> {
-          stage.strike(new Role(Side.PRODUCTION, Role.Part.LEADER)).stopCleanly();
-          stage.cluster().recover();
-          Patience.sleep(LEADER_RETURN_MILLIS);
-        });
+    add("restart production leader, until it leads again", Scenarios::restartAndReturn);
     add("overload with many writers", stage -> stage.note(stage.extraLoad().manyWriters()));
     add("overload with huge rows", stage -> stage.note(stage.extraLoad().hugeRows()));
     add(
@@ -276,6 +274,19 @@ public final class Scenarios {
           stage.linger();
           stage.network().heal();
         });
+  }
+
+  private static void restartAndReturn(Stage stage) {
+    Machine machine = stage.strike(new Role(Side.PRODUCTION, Role.Part.LEADER));
+    machine.stopCleanly();
+    stage.cluster().recover();
+    long back = Span.now();
+    Patience.sleep(LEADER_RETURN_MILLIS);
+    Patience.until(
+        "the return of " + machine,
+        () -> stage.cluster().leads(machine) || Span.since(back).millis() > LATEST_RETURN_MILLIS);
+    System.out.println(
+        "  leads after " + Span.since(back).millis() + " ms: " + stage.cluster().leads(machine));
   }
 
   /** Stops just the thread at the failpoint or, as often, its whole process. */
