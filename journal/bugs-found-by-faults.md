@@ -1,368 +1,107 @@
-# Bugs found by faults| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+# Bugs found by faults
 
+[The checker](../docs/guarantees.md) was written from the promises and the docs, apart from the product's code.
+
+## How it decides
+
+Two things make a history hard to check: a commit whose outcome is unknown, and finding the order of writes. A general
+search for a linearization grows exponentially with unknown outcomes on a hot key. So the rows carry the answer. Each
+write raises a version and puts its id at the front of a trail of the last twelve, and any later read then says which
+writes happened and in what order. Values are still computed only from what clients sent, and the order is checked
+against real time and against commit positions.
+
+The schema is read off the rows in the same way. Every merge redefines one generated column to end in the merge's number,
+so each row shows its schema, and prepared statements keep one shape across swaps.
+
+## In the product
+
+| Seen | Fault | Cause | Fix |
+| --- | --- | --- | --- |
+| A branch replica never caught up: "cannot apply the command after index 9 yet" | Empty disk, after the mirror had been seeded a second time | It replayed the start and the adoption of the first seed in one batch. The adoption was noted before the copy existed, so when no source held the files it waited instead of fetching a snapshot. | The copy sees that its adoption is due |
+| `branch verify` exited 1 with every node up | None at the time: a shard went back to its preferred leader, 10 s after a restart | The old leader dropped the view that was being compared | The shard is verified afresh |
+| A plain `SELECT` failed with `40001` | The same return, on a branch shard | Cursors belonged to the leader's term, though their snapshot outlived it | They belong to the replica, and finish there |
+| One full disk of three failed 132 writes in 5 s | Full disk on a production leader | The leader looked only at its own disk | It hands over to a replica with room. Commits wait for that successor. |
+| `branch rebase` refused for ever, with a duplicate key for each of the branch's own rows | None: a merge changed the primary key and rewrote values | The branch was held before that merge. It hid the production rows that it had replaced by their old keys, and looked for collisions among rows with the new ones. | They stay hidden across the new key |
+| A gateway stood still for 23 s and dropped connections with no error | 100 connections sent 4 MB rows to a gateway of 768 MB | Copies of large messages were not counted, and filled the heap | They wait up to 10 s for room, and then get `53200` |
+| A 333 MB seed was copied again in full, twice out of two | Power loss on the branch cluster once the copy was complete | The start of the seed was only in the Raft log. After the restart, the sweep of leftovers ran before the log was replayed, knew of no seed, and deleted the copy. | The store is flushed before the copy starts. 333 of 334 MB were then kept. |
+| Writes waited for as long as the fault lasted, up to 4.9 s | One cut link, or one frozen thread in a leader | Raft's heartbeats still flowed, so nothing replaced the leader | [A detour by way of a follower, and a handover when the loop is stuck](short-outages.md) |
+| A running query failed with `40001` | Clean restart of its node | No other replica has its snapshot | It gets 10 s to finish after the handover |
+| One row stayed locked for 5 s, and seven of eight clients queued behind it | The cut link between a gateway and a leader healed | A transaction's first statement went into the cut link, was sent again by the detour, and committed. TCP then delivered the first copy, which began the transaction anew with nobody to end it. | The leader remembers which transactions have ended. 14 more cuts held writes for 359 to 385 ms. |
+| A branch shard lost all three replicas, and stayed down | One flipped bit in the checkpoint that production lent for a seed | A transfer's checksums cover only the wire, and adopting a file reads few of its blocks. All three replicas took the bad block, met it in the next build and discarded their state, which left none to fetch from. | Every block is checked before a seed is adopted, and a failed seed turns to another replica |
+| `40003`, "no longer remembers it", after as little as 175 ms, 12 times | A gateway had just started, on shards that had run for over 10 minutes | A request says how far the shard's log had come before it was first sent. A new gateway said 0, so when it sent a write again, the shard could not rule out a receipt that it had dropped. | A gateway that has not heard from a shard for a minute first asks where it stands |
 | Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
 | A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
 | Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
 
-[The checker](../docs/guarantees.md) was written from the promises and the docs, apart from the product's code.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
+test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
+faults had passed without them: more kinds of work found more than more faults did.
 
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+The bad block and the early `40003` broke no rule in the run of 562 faults that showed them. One was in the nodes' logs, where two replicas discarded their
+state although only the third had been damaged. That fault flipped a bit in every file, so some damage always showed on opening;
+a single bit in one file then brought the shard down. The other was in a list of all errors by message and fault.
 
-## How it decides| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+The [simulation](../docs/simulation.md) found one more, at seed 1072. A branch's shards could show an edit that the catalog had not
+recorded yet, and a merge request then opened a merge without it. The catalog now answers "unavailable" to a request while its branch is switching schema.
 
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+## In the checker
 
-Two things make a history hard to check: a commit whose outcome is unknown, and finding the order of writes. A general| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-search for a linearization grows exponentially with unknown outcomes on a hot key. So the rows carry the answer. Each| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-write raises a version and puts its id at the front of a trail of the last twelve, and any later read then says which| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-writes happened and in what order. Values are still computed only from what clients sent, and the order is checked| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-against real time and against commit positions.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-The schema is read off the rows in the same way. Every merge redefines one generated column to end in the merge's number,| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-so each row shows its schema, and prepared statements keep one shape across swaps.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-## In the product| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Seen | Fault | Cause | Fix || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| --- | --- | --- | --- || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| A branch replica never caught up: "cannot apply the command after index 9 yet" | Empty disk, after the mirror had been seeded a second time | It replayed the start and the adoption of the first seed in one batch. The adoption was noted before the copy existed, so when no source held the files it waited instead of fetching a snapshot. | The copy sees that its adoption is due || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| `branch verify` exited 1 with every node up | None at the time: a shard went back to its preferred leader, 10 s after a restart | The old leader dropped the view that was being compared | The shard is verified afresh || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| A plain `SELECT` failed with `40001` | The same return, on a branch shard | Cursors belonged to the leader's term, though their snapshot outlived it | They belong to the replica, and finish there || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| One full disk of three failed 132 writes in 5 s | Full disk on a production leader | The leader looked only at its own disk | It hands over to a replica with room. Commits wait for that successor. || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| `branch rebase` refused for ever, with a duplicate key for each of the branch's own rows | None: a merge changed the primary key and rewrote values | The branch was held before that merge. It hid the production rows that it had replaced by their old keys, and looked for collisions among rows with the new ones. | They stay hidden across the new key || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| A gateway stood still for 23 s and dropped connections with no error | 100 connections sent 4 MB rows to a gateway of 768 MB | Copies of large messages were not counted, and filled the heap | They wait up to 10 s for room, and then get `53200` || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| A 333 MB seed was copied again in full, twice out of two | Power loss on the branch cluster once the copy was complete | The start of the seed was only in the Raft log. After the restart, the sweep of leftovers ran before the log was replayed, knew of no seed, and deleted the copy. | The store is flushed before the copy starts. 333 of 334 MB were then kept. || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Writes waited for as long as the fault lasted, up to 4.9 s | One cut link, or one frozen thread in a leader | Raft's heartbeats still flowed, so nothing replaced the leader | [A detour by way of a follower, and a handover when the loop is stuck](short-outages.md) || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| A running query failed with `40001` | Clean restart of its node | No other replica has its snapshot | It gets 10 s to finish after the handover || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| One row stayed locked for 5 s, and seven of eight clients queued behind it | The cut link between a gateway and a leader healed | A transaction's first statement went into the cut link, was sent again by the detour, and committed. TCP then delivered the first copy, which began the transaction anew with nobody to end it. | The leader remembers which transactions have ended. 14 more cuts held writes for 359 to 385 ms. || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| A branch shard lost all three replicas, and stayed down | One flipped bit in the checkpoint that production lent for a seed | A transfer's checksums cover only the wire, and adopting a file reads few of its blocks. All three replicas took the bad block, met it in the next build and discarded their state, which left none to fetch from. | Every block is checked before a seed is adopted, and a failed seed turns to another replica || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| `40003`, "no longer remembers it", after as little as 175 ms, 12 times | A gateway had just started, on shards that had run for over 10 minutes | A request says how far the shard's log had come before it was first sent. A new gateway said 0, so when it sent a write again, the shard could not rule out a receipt that it had dropped. | A gateway that has not heard from a shard for a minute first asks where it stands || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-faults had passed without them: more kinds of work found more than more faults did.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-The last two broke no rule in the run of 562 faults that showed them. One was in the nodes' logs, where two replicas discarded their| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-state although only the third had been damaged. That fault flipped a bit in every file, so some damage always showed on opening;| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-a single bit in one file then brought the shard down. The other was in a list of all errors by message and fault.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-The [simulation](../docs/simulation.md) found one more, at seed 1072. A branch's shards could show an edit that the catalog had not| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-recorded yet, and a merge request then opened a merge without it. The catalog now answers "unavailable" to a request while its branch is switching schema.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-## In the checker| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-- **It never reached the bulk builder.** With 3,000 accounts every table took the path for under 5,000 rows. We noticed| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-  only because faults aimed at `build.ingested` were reported as missed. Hence the idle rows, and the rule that a missed| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-  aim is printed and not counted. Two more steps were missed until the large table had a unique index and a swap was| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-  abandoned on purpose.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-- **It was stricter than the interface.** It allowed `40001` in an open transaction only during a fault or a swap, but the| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-  return of a leader ends open transactions too. For a while it allowed that error for 15 s after a fault. The excuse hid a| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-  real cost, and went once leaders carried open transactions over.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-- **It allowed a whole class of errors.** During a fault any SQLSTATE of class `40` passed, though the docs give `40003` only after 20 s.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-  It now requires that wait, and finds all 12 early ones in the same history.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
+- **It never reached the bulk builder.** With 3,000 accounts every table took the path for under 5,000 rows. We noticed
+  only because faults aimed at `build.ingested` were reported as missed. Hence the idle rows, and the rule that a missed
+  aim is printed and not counted. Two more steps were missed until the large table had a unique index and a swap was
+  abandoned on purpose.
+- **It was stricter than the interface.** It allowed `40001` in an open transaction only during a fault or a swap, but the
+  return of a leader ends open transactions too. For a while it allowed that error for 15 s after a fault. The excuse hid a
+  real cost, and went once leaders carried open transactions over.
+- **It allowed a whole class of errors.** During a fault any SQLSTATE of class `40` passed, though the docs give `40003` only after 20 s.
+  It now requires that wait, and finds all 12 early ones in the same history.
 - **Its seven lanes could not judge time.** Together on 32 cores they ran at a median load of 145, an ordinary write took 20 to 44 ms, and
   4,673 of 951,422 writes that met no fault took over 300 ms. With 8 cores a lane, the same code took 5 to 9 ms, and 1 write of 1,236,254 was
   over. That run left out the `peak` lane, for which 8 cores are too few: its network threads waited for a core 1.6 times as long as they ran.
-- **Its `nice` did nothing.** The branch cluster was to give way to production, but a shard node run by root sets the niceness of its threads anew.
-  The idle scheduling class holds.
+- **Its `nice` did not hold.** The branch cluster was to give way to production, but a shard node run by root sets the niceness of its threads anew.
+  It now runs in the idle scheduling class.
 - **Two faults escaped their limits.** The loss of a leader in the middle of a large copy had a longer name, and so no limit of 1 s. And a
   restarted leader was given a fixed 10 s to lead again, which a warm-up outlasts. The fault now lasts until it leads.
-- **It misdated lost connections.** An idle connection learns of its gateway's death at its next use, after the fault has| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+- **It misdated lost connections.** An idle connection learns of its gateway's death at its next use, after the fault has
+  ended. The error now dates from that connection's last answer.
+- **TLS made it too slow.** With ordinary addresses in the namespaces, each command spent about 2 s of CPU, and on a busy
+  machine one fault took 40 s or more. Routed loopback addresses keep the partitions and drop the handshakes. One lane keeps
+  TLS.
+- **It waited for failpoints most of the time.** A fault aimed at a step waits until a cycle gets there. Inspecting the last
+  cycle's branches while the next merge is prepared took a fault from about 20 s to 15 s on four cores, with no check dropped.
+  The two runs drew different faults.
 
-  ended. The error now dates from that connection's last answer.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+## Telling whether work resumed
 
-- **TLS made it too slow.** With ordinary addresses in the namespaces, each command spent about 2 s of CPU, and on a busy| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+Time cannot tell on a busy machine, and the builder's counter of rows counts a range again when it finds it finished. So the
+checker looks at the disk: which of the files that a copy ends with were born before the crash? Two first attempts blamed the
+product wrongly. Java's file key holds the device, which can change when an image is mounted again, so files are now known by inode
+and birth time. And asking how many finished files survive fails when a new primary key sorts them into others, so the question
+is now asked of the final files.
 
-  machine one fault took 40 s or more. Routed loopback addresses keep the partitions and drop the handshakes. One lane keeps| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+## Power loss on one machine
 
-  TLS.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+`kill -9` keeps the page cache, so it cannot find a missing sync. Each node therefore has an ext4 image, mounted through a
+loop device. Its unsynced writes sit in the cache above the device, so a copy of the image holds what a power cut would
+leave. With the log's sync removed, one such cut lost production's tables, which shows that the writes are really dropped.
 
-- **It waited for failpoints most of the time.** A fault aimed at a step waits until a cycle gets there. Inspecting the last| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+## Runs on separate machines
 
-  cycle's branches while the next merge is prepared took a fault from about 20 s to 15 s on four cores, with no check dropped.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+Commit `4b7240c` ran on 7 machines with 4 shards for 330 s, at 794 writes/s a shard, through 12 merges and 9 faults: power loss, isolation
+and an empty disk. 1,053,857 writes were acknowledged and 11 failed with `40001`. Every rule on data held. The longest write took 777 and
+480 ms when a leader lost power, and 664 and 606 ms when one was isolated.
 
-  The two runs drew different faults.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+`NO_WRITE_BLOCKED` was broken 208 times, with writes of up to 702 ms, in the first 40 s of load on cold JVMs. That was before `0109fae`
+[took the compiler out of the way](jvm-pauses-and-cold-starts.md#the-compiler).
 
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-## Telling whether work resumed| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-Time cannot tell on a busy machine, and the builder's counter of rows counts a range again when it finds it finished. So the| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-checker looks at the disk: which of the files that a copy ends with were born before the crash? Two first attempts blamed the| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-product wrongly. Java's file key holds the device, which can change when an image is mounted again, so files are now known by inode| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-and birth time. And asking how many finished files survive fails when a new primary key sorts them into others, so the question| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-is now asked of the final files.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-## Power loss on one machine| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-`kill -9` keeps the page cache, so it cannot find a missing sync. Each node therefore has an ext4 image, mounted through a| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-loop device. Its unsynced writes sit in the cache above the device, so a copy of the image holds what a power cut would| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-leave. With the log's sync removed, one such cut lost production's tables, which shows that the writes are really dropped.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-## Runs on separate machines| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-Commit `4b7240c` ran on 7 machines with 4 shards for 330 s, at 794 writes/s a shard, through 12 merges and 9 faults: power loss, isolation| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-and an empty disk. 1,053,857 writes were acknowledged and 11 failed with `40001`. Every rule on data held. The longest write took 777 and| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-480 ms when a leader lost power, and 664 and 606 ms when one was isolated.| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-`NO_WRITE_BLOCKED` was broken 208 times, with writes of up to 702 ms, in the first 40 s of load on cold JVMs. That was before `0109fae`| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-[took the compiler out of the way](jvm-pauses-and-cold-starts.md#the-compiler).| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
-On `00dc8ec`, with that change, the rule was still broken 79 times in 775,482 writes, by writes of up to 561 ms. They fell at 15 s (45 writes),| Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
+On `00dc8ec`, with that change, the rule was still broken 79 times in 775,482 writes, by writes of up to 561 ms. They fell at 15 s (45 writes),
 30 s (5) and 60 s (27) after the load began, and 2 at 335 s.
 
 A run on `5461dff` with the collectors' logs found a cause. Its four stalls of the first 15 s came before any branch existed, and each fell inside
 one of ZGC's warm-up cycles: on all shards when the gateway collected, and on a leader's shards when it did. No safepoint took over 23 ms. The heaps
-started at 128 MB, so those cycles moved objects into memory that had never been touched. One run each, of a minute on a fresh cluster:
+started at 128 MB, and grew into memory that had never been touched. One run each, of a minute on a fresh cluster:
 
-| Heap of production's shard nodes and the gateways | Stalls of more than 3 writes over 130 ms | Writes over 300 ms | Longest |
+| Heap of production's shard nodes and the gateways | Stalls over 130 ms that held more than 4 writes | Writes over 300 ms | Longest |
 | --- | --- | --- | --- |
 | Grows from 128 MB | 7 | 48 | 545 ms |
-| Starts at its soft limit, touched in advance | 0 | 0 | 209 ms || Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
-| A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
-| Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
-
+| Starts at about its soft limit, touched in advance | 0 | 0 | 209 ms |
