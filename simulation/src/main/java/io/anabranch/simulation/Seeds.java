@@ -9,11 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Objects;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * -DfirstSeed=N} where they start, and {@code -Dseed=N} replays one and prints what happens.
  */
 public final class Seeds {
-  private static final int FAILURES_SHOWN = Integer.getInteger("failures", 10);
   private static final int SUMMARY_CHARACTERS = 120;
 
   static {
@@ -38,6 +38,20 @@ public final class Seeds {
 
   /** Fails if any seed does, or if the seeds together never reached one of the given counts. */
   public static void run(int defaultSeeds, Consumer<World> scenario, String... mustReach) {
+    judge(defaultSeeds, scenario, seeds -> play(seeds, scenario), mustReach);
+  }
+
+  /** Like {@link #run}, in {@link Forks several JVMs}, for a scenario that uses RocksDB. */
+  public static void runInForks(
+      int defaultSeeds, Class<? extends Consumer<World>> scenario, String... mustReach) {
+    judge(defaultSeeds, Forks.create(scenario), seeds -> Forks.play(seeds, scenario), mustReach);
+  }
+
+  private static void judge(
+      int defaultSeeds,
+      Consumer<World> scenario,
+      Function<List<Long>, Results> player,
+      String... mustReach) {
     Long replayed = Long.getLong("seed");
     if (replayed != null) {
       System.out.println(
@@ -46,36 +60,31 @@ public final class Seeds {
     }
     long first = Long.getLong("firstSeed", 0);
     int seeds = Integer.getInteger("seeds", defaultSeeds);
-    var failures = new ConcurrentSkipListMap<Long, Throwable>();
-    var counts = new ConcurrentSkipListMap<String, Long>();
-    var fingerprints = new AtomicLong();
+    Results results = player.apply(LongStream.range(first, first + seeds).boxed().toList());
+    System.out.println(results);
+    results.require(seeds, mustReach);
+  }
+
+  /** Plays the seeds on every processor of this JVM, until enough have failed. */
+  static Results play(List<Long> seeds, Consumer<World> scenario) {
+    var total = new AtomicReference<>(Results.NONE);
     try (var pool = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      java.util.stream.LongStream.range(first, first + seeds)
-          .forEach(seed ->
-              pool.execute(() -> {
-                try {
-                  if (failures.size() < FAILURES_SHOWN) {
-                    World world = repeatably(seed, scenario);
-                    fingerprints.addAndGet(world.fingerprint());
-                    world.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
-                  }
-                } catch (RuntimeException | Error e) {
-                  failures.put(seed, e);
-                }
-              }));
-    }
-    System.out.println(seeds + " seeds, fingerprint " + fingerprints + ", reached " + counts);
-    if (!failures.isEmpty()) {
-      String lines =
-          failures.entrySet().stream()
-              .map(failure -> "-Dseed=" + failure.getKey() + " " + failure.getValue())
-              .collect(Collectors.joining("\n"));
-      throw new AssertionError("seeds failed:\n" + lines, failures.firstEntry().getValue());
-    }
-    for (String what : mustReach) {
-      if (!counts.containsKey(what)) {
-        throw new AssertionError("no seed reached: " + what);
+      for (long seed : seeds) {
+        pool.execute(() -> {
+          if (!Objects.requireNonNull(total.get()).hasEnoughFailures()) {
+            total.accumulateAndGet(attempt(seed, scenario), Results::plus);
+          }
+        });
       }
+    }
+    return Objects.requireNonNull(total.get());
+  }
+
+  private static Results attempt(long seed, Consumer<World> scenario) {
+    try {
+      return Results.passed(repeatably(seed, scenario));
+    } catch (RuntimeException | Error e) {
+      return Results.failed(seed, e);
     }
   }
 

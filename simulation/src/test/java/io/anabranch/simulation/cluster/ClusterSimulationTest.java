@@ -5,6 +5,7 @@ import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -26,9 +27,9 @@ class ClusterSimulationTest {
 
   @Test
   void keepsEveryPromiseUnderFaults() {
-    Seeds.run(
+    Seeds.runInForks(
         SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors(),
-        ClusterSimulationTest::play,
+        Scenario.class,
         "merge",
         "cross-shard commit",
         "paused branch",
@@ -40,6 +41,13 @@ class ClusterSimulationTest {
         "fault at cut",
         "fault at feed",
         "fault at seed");
+  }
+
+  private static final class Scenario implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(world);
+    }
   }
 
   private static void play(World world) {
