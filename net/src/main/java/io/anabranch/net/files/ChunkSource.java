@@ -13,11 +13,12 @@ import java.util.concurrent.CompletableFuture;
 /** Asks one source for pieces, and moves to the next when it fails. */
 final class ChunkSource {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(200);
   private static final int ROUNDS = 3;
 
   /** A request in flight. */
-  record Pending(Chunks.Read read, CompletableFuture<Bytes> answer) {}
+  record Pending(int source, Chunks.Read read, CompletableFuture<Bytes> answer) {}
 
   private final Transport transport;
   private final Scheduler scheduler;
@@ -33,16 +34,39 @@ final class ChunkSource {
   }
 
   Pending ask(Chunks.Read read) {
-    return new Pending(read, call(current, read));
+    return ask(current, read);
+  }
+
+  private Pending ask(int source, Chunks.Read read) {
+    return new Pending(source, read, call(source, read));
   }
 
   /** Returns the checked piece, which is empty when the receiver already holds it. */
   ByteBuffer await(Pending pending) {
     try {
-      return pending.read.pieceOf(scheduler.await(pending.answer));
+      return pending.read.pieceOf(awaitAnswer(pending));
     } catch (CallException | FileTransfer.SourceGoneException e) {
       return askEach(pending.read);
     }
+  }
+
+  /**
+   * Asks again, ever less often, in case the request or its answer was lost. The first request
+   * stays open, so a slow link loses nothing, and its timeout ends the wait.
+   */
+  private Bytes awaitAnswer(Pending pending) {
+    CompletableFuture<Bytes> answer = pending.answer;
+    for (Duration patience = FIRST_PATIENCE;
+        !answer.isDone();
+        patience = patience.multipliedBy(2)) {
+      CompletableFuture<Void> timer = scheduler.after(patience);
+      scheduler.await(CompletableFuture.anyOf(answer.exceptionally(_ -> Chunks.GONE), timer));
+      timer.cancel(false);
+      if (!answer.isDone()) {
+        answer = answer.applyToEither(call(pending.source, pending.read), bytes -> bytes);
+      }
+    }
+    return scheduler.await(answer);
   }
 
   private ByteBuffer askEach(Chunks.Read read) {
@@ -52,7 +76,7 @@ final class ChunkSource {
       for (int i = 0; i < sources.size(); i++) {
         int source = (first + i) % sources.size();
         try {
-          Bytes answer = scheduler.await(call(source, read));
+          Bytes answer = awaitAnswer(ask(source, read));
           if (!answer.equals(Chunks.GONE)) {
             ByteBuffer piece = read.pieceOf(answer);
             current = source;
