@@ -126,7 +126,10 @@ final class BranchService {
             : host.shard().confirmLeadership();
     return kept.thenCompose(
             _ -> host.waiters().until(this::seeded, Duration.ofMillis(keep.waitMillis())))
-        .thenApply(_ -> mirrorReport());
+        .thenApply(_ -> {
+          leadership.get().feeder().requireSoundProduction();
+          return mirrorReport();
+        });
   }
 
   private boolean seeded() {

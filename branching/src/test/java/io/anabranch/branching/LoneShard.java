@@ -155,6 +155,16 @@ final class LoneShard implements ShardHost, AutoCloseable {
   }
 
   @Override
+  public void inspect() {
+    throw new AssertionError("a copy was damaged");
+  }
+
+  @Override
+  public String damage() {
+    return null;
+  }
+
+  @Override
   public void close() {
     run(role::close);
     loop.close();

@@ -116,7 +116,7 @@ final class Handover {
     Fitness own = replica.fitness();
     boolean troubled = !applies(own) || !replica.applier.serving();
     troubledTicks = troubled ? troubledTicks + 1 : 0;
-    boolean cramped = own == Fitness.SHORT_OF_DISK;
+    boolean cramped = own == Fitness.SHORT_OF_DISK || own == Fitness.DAMAGED;
     Predicate<Pipeline> better =
         peer -> (cramped || isPreferred(peer)) && keepsUp(peer) && peer.fitness() == Fitness.READY;
     boolean steady = pipelines.stream().anyMatch(better);
@@ -142,12 +142,17 @@ final class Handover {
     commitAtLastTick = replica.commitIndex();
   }
 
-  /** A peer that is not stalled may just not have reached the command that stalls this leader. */
+  /**
+   * A peer that is not stalled may just not have reached the command that stalls this leader. One
+   * that is less fit, such as a predecessor with a full disk, would only hand over again.
+   */
   private boolean doesBetter(Pipeline peer) {
     Fitness own = replica.fitness();
     return own.compareTo(Fitness.STALLED) > 0
         ? peer.fitness().compareTo(own) < 0
-        : applies(peer.fitness()) && peer.applied() > replica.applier.appliedIndex();
+        : applies(peer.fitness())
+            && peer.fitness().compareTo(own) <= 0
+            && peer.applied() > replica.applier.appliedIndex();
   }
 
   private static boolean applies(Fitness fitness) {

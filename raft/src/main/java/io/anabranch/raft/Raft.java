@@ -179,6 +179,11 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
+  public void inspect() {
+    strand.execute(replica.inspection::start);
+  }
+
+  @Override
   public CompletableFuture<Void> handOver() {
     var done = new CompletableFuture<Void>();
     strand.execute(() -> replica.handOver(done), () -> done.complete(null));

@@ -39,6 +39,12 @@ public interface RaftGroup<R> extends AutoCloseable {
   void refetch(String reason);
 
   /**
+   * Starts to check this replica's files, because a copy of them was damaged. If they are too, its
+   * status says so, it hands over to a sound peer, and it fetches a snapshot once one is on offer.
+   */
+  void inspect();
+
+  /**
    * Finishes the proposals in flight and passes leadership to the best placed peer. Completes when
    * another replica leads or the attempt has timed out, and at once on a follower.
    */

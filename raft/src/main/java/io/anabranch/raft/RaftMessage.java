@@ -26,6 +26,8 @@ sealed interface RaftMessage extends Message {
   enum Fitness {
     READY,
     SHORT_OF_DISK,
+    /** Some of the state's files are damaged, which no work has run into yet. */
+    DAMAGED,
     STALLED,
     /** The state machine's loop is stuck in one task. */
     BLOCKED,
@@ -106,6 +108,12 @@ sealed interface RaftMessage extends Message {
 
   record TokenHeld(long token) implements RaftMessage {}
 
+  /** The sender is checking the checkpoint that it borrowed, and will need the log after it. */
+  record SnapshotInUse() implements RaftMessage {}
+
   /** The sender has no more use for the checkpoint that it borrowed. */
   record SnapshotDone() implements RaftMessage {}
+
+  /** The sender's copy of the checkpoint that it borrowed is damaged. */
+  record SnapshotDamaged() implements RaftMessage {}
 }

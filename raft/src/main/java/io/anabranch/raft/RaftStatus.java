@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param leader a hint for clients that asked the wrong replica
  * @param caughtUp whether it votes, knows a leader, and is applying what that leader commits
  * @param waiting why it is not caught up, in words for an operator
+ * @param damage what an {@linkplain RaftGroup#inspect inspection} found, until it is repaired
  */
 public record RaftStatus(
     Role role,
@@ -18,7 +19,8 @@ public record RaftStatus(
     long commitIndex,
     long appliedIndex,
     boolean caughtUp,
-    @Nullable String waiting) {
+    @Nullable String waiting,
+    @Nullable String damage) {
   /** A replica's part in its group. */
   public enum Role {
     /** Restarted, and not yet allowed to vote. */

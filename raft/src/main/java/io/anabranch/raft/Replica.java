@@ -15,7 +15,9 @@ import io.anabranch.raft.RaftMessage.Probe;
 import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.RaftMessage.Report;
 import io.anabranch.raft.RaftMessage.Round;
+import io.anabranch.raft.RaftMessage.SnapshotDamaged;
 import io.anabranch.raft.RaftMessage.SnapshotDone;
+import io.anabranch.raft.RaftMessage.SnapshotInUse;
 import io.anabranch.raft.RaftMessage.TakeOver;
 import io.anabranch.raft.RaftMessage.TokenHeld;
 import io.anabranch.raft.RaftMessage.Vote;
@@ -45,6 +47,7 @@ final class Replica {
   final RaftLog log;
   final Applier<?> applier;
   final SnapshotLender snapshots;
+  final Inspection inspection;
   final Admission admission;
   private final StateMachine<?> machine;
   private final SnapshotFetcher fetcher;
@@ -88,9 +91,11 @@ final class Replica {
             commitIndex,
             applier.appliedIndex(),
             false,
-            "starting");
+            "starting",
+            null);
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
+    inspection = new Inspection(this, machine);
     fetcher = new SnapshotFetcher(this, files);
     compaction = new Compaction(this, machine);
   }
@@ -143,7 +148,12 @@ final class Replica {
       case Report report -> admission.hear(peer, report);
       case HoldToken hold -> admission.hold(peer, hold);
       case TokenHeld held -> admission.held(held);
+      case SnapshotInUse _ -> snapshots.renew(peer);
       case SnapshotDone _ -> snapshots.release(peer);
+      case SnapshotDamaged _ -> {
+        snapshots.release(peer);
+        inspection.start();
+      }
       case VoteRequest request -> considerVote(peer, request);
       case Vote vote -> {
         if (election != null) {
@@ -296,13 +306,15 @@ final class Replica {
     patience = Ticks.ELECTION_MIN + scheduler.random().nextInt(Ticks.ELECTION_SPREAD);
   }
 
-  /** The gate has learned enough. The preferred leader gets a head start in the first election. */
+  /**
+   * The gate has learned enough. A fit preferred leader gets a head start in the first election.
+   */
   void admitted(long highestTerm, boolean mayHaveVoted) {
     long newTerm = Math.max(term(), highestTerm);
     enterTerm(
         newTerm, mayHaveVoted ? config.self() : newTerm == term() ? log.ballot().votedFor() : null);
     resetTimer();
-    if (config.self().equals(config.preferredLeader())) {
+    if (config.self().equals(config.preferredLeader()) && fitness() == Fitness.READY) {
       patience = Ticks.HEARTBEAT + 1;
     }
   }
@@ -383,6 +395,7 @@ final class Replica {
   }
 
   void installed(Position position) {
+    inspection.installed();
     if (!log.terms().contains(position)) {
       log.startAfter(position);
     }
@@ -468,7 +481,7 @@ final class Replica {
 
   /** Completes when no flush or checkpoint is touching the state machine. */
   CompletableFuture<?> quiet() {
-    return CompletableFuture.allOf(compaction.quiet(), snapshots.quiet());
+    return CompletableFuture.allOf(compaction.quiet(), snapshots.quiet(), inspection.quiet());
   }
 
   Fitness fitness() {
@@ -483,6 +496,9 @@ final class Replica {
     }
     if (applier.stalled()) {
       return Fitness.STALLED;
+    }
+    if (inspection.damage() != null) {
+      return Fitness.DAMAGED;
     }
     return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
   }
@@ -504,7 +520,8 @@ final class Replica {
             commitIndex,
             applier.appliedIndex(),
             waiting == null,
-            waiting);
+            waiting,
+            inspection.damage());
   }
 
   private @Nullable String waiting() {
@@ -515,6 +532,8 @@ final class Replica {
       case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
       case BLOCKED -> "is stuck in one task, perhaps on its disk";
       case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
+      case DAMAGED ->
+          "has damaged files, and works on until a peer can replace them: " + inspection.damage();
       case READY, SHORT_OF_DISK -> {
         if (!admission.isOpen()) {
           yield admission.reason();

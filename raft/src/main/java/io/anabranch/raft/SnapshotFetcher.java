@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fetches the leader's checkpoint and installs it, whenever the log cannot bring a replica on. */
+/**
+ * Fetches the leader's checkpoint, checks it and installs it, whenever the log cannot bring a
+ * replica on or its own files are damaged.
+ */
 final class SnapshotFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int RENEWALS_PER_LEASE = 6;
 
   private final Replica replica;
   private final FileTransfer files;
@@ -29,6 +33,8 @@ final class SnapshotFetcher {
   private CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> installing = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> preparing = CompletableFuture.completedFuture(null);
+  private @Nullable NodeId checkingFrom;
+  private int checkingTicks;
   private boolean running;
   private boolean closed;
   private int restTicks;
@@ -41,7 +47,12 @@ final class SnapshotFetcher {
   }
 
   void tick(@Nullable NodeId leader) {
-    unwantedTicks = leader == null || replica.wantsSnapshot() ? 0 : unwantedTicks + 1;
+    if (checkingFrom != null
+        && ++checkingTicks % (Ticks.SNAPSHOT_LEASE / RENEWALS_PER_LEASE) == 0) {
+      replica.send(checkingFrom, new RaftMessage.SnapshotInUse());
+    }
+    boolean wanted = replica.wantsSnapshot() || replica.inspection.damage() != null;
+    unwantedTicks = leader == null || wanted ? 0 : unwantedTicks + 1;
     if (!running && unwantedTicks == Ticks.SNAPSHOT_LEASE) {
       // An unfinished copy is kept for resuming, until the log has served in its place.
       running = true;
@@ -53,7 +64,7 @@ final class SnapshotFetcher {
           })
           .whenCompleteAsync((_, _) -> running = false, replica.strand);
     }
-    if (!running && --restTicks < 0 && leader != null && replica.wantsSnapshot()) {
+    if (!running && --restTicks < 0 && leader != null && wanted) {
       running = true;
       restTicks = 0;
       replica
@@ -91,6 +102,14 @@ final class SnapshotFetcher {
   }
 
   private CompletableFuture<?> copy(NodeId leader, Offer offer) {
+    String damage = replica.inspection.damage();
+    if (damage != null && !replica.applier.needsSnapshot() && leader.equals(replica.liveLeader())) {
+      replica.refetch(damage);
+    }
+    if (closed || !isOfUse(offer.position())) {
+      replica.send(leader, new RaftMessage.SnapshotDone());
+      return CompletableFuture.completedFuture(null);
+    }
     LOG.info(
         "Group {} fetches a snapshot of {} bytes from {}",
         replica.config.group(),
@@ -98,12 +117,34 @@ final class SnapshotFetcher {
         leader);
     copying = files.fetch(List.of(leader), offer.manifest(), folder, _ -> {});
     return copying
+        .thenComposeAsync(_ -> check(leader), replica.strand)
         .thenComposeAsync(_ -> install(offer.position()), replica.strand)
         .thenRun(() -> replica.send(leader, new RaftMessage.SnapshotDone()));
   }
 
+  /** A transfer's checksums cover only the wire, so the lender's bad block arrives intact. */
+  private CompletableFuture<?> check(NodeId lender) {
+    checkingFrom = lender;
+    checkingTicks = 0;
+    return replica
+        .inspection
+        .verify(folder)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              checkingFrom = null;
+              if (failure != null && Futures.cause(failure) instanceof DamagedStateException) {
+                replica.send(lender, new RaftMessage.SnapshotDamaged());
+              }
+            },
+            replica.strand);
+  }
+
+  private boolean isOfUse(Position position) {
+    return replica.wantsSnapshot() && position.index() >= oldestOfUse();
+  }
+
   private CompletableFuture<?> install(Position position) {
-    if (closed || !replica.wantsSnapshot() || position.index() < oldestOfUse()) {
+    if (closed || !isOfUse(position)) {
       return replica.scheduler.offload(() -> delete(folder));
     }
     // From here on nothing new touches the old state: no flush, no checkpoint and no command.

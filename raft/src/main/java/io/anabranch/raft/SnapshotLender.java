@@ -1,6 +1,7 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Futures;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
@@ -76,6 +77,9 @@ final class SnapshotLender {
    * A peer that asks again gets the same checkpoint while it is of use, and so resumes its copy.
    */
   CompletableFuture<Offer> lend(NodeId peer, Borrow request) {
+    if (replica.inspection.running() || replica.inspection.damage() != null) {
+      throw new CallException.NotDelivered("its files are damaged, or being inspected");
+    }
     Lease earlier = leases.get(peer);
     if (earlier != null
         && (!earlier.offer.isDone() || isUseful(earlier.offer.join().position(), request))) {
@@ -95,15 +99,8 @@ final class SnapshotLender {
     leases.put(peer, lease);
     replica
         .scheduler
-        .offload(() -> {
-          Path folder = folder(lease);
-          try {
-            DurableFiles.createFolder(outgoing(replica.config));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-          return new Checkpoint(machine.checkpoint(folder), FileManifest.of(lease.id, folder));
-        })
+        .offload(() ->
+            new Checkpoint(checkpoint(folder(lease)), FileManifest.of(lease.id, folder(lease))))
         .whenCompleteAsync(
             (checkpoint, failure) -> {
               if (failure == null
@@ -117,14 +114,34 @@ final class SnapshotLender {
                 lease.offer.completeExceptionally(
                     new CallException.NotDelivered("the checkpoint failed"));
                 release(peer);
+                if (failure != null && Futures.cause(failure) instanceof DamagedStateException) {
+                  replica.inspection.start();
+                }
               }
             },
             replica.strand);
     return lease.offer;
   }
 
+  /** Takes a checkpoint into a folder under {@link #outgoing}, and returns its index. Blocks. */
+  long checkpoint(Path folder) {
+    try {
+      DurableFiles.createFolder(outgoing(replica.config));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return machine.checkpoint(folder);
+  }
+
   private boolean isUseful(Position position, Borrow request) {
     return position.index() >= Math.max(request.atLeast(), replica.log.oldestIndex());
+  }
+
+  void renew(NodeId peer) {
+    Lease lease = leases.get(peer);
+    if (lease != null) {
+      lease.idleTicks.set(0);
+    }
   }
 
   void release(NodeId peer) {

@@ -63,8 +63,19 @@ public interface StateMachine<R> {
   /**
    * Writes or links a consistent copy of the state into a folder that does not exist yet, and
    * returns the copy's applied index. Runs off the loop and may block.
+   *
+   * @throws DamagedStateException if damage to the state prevents it
    */
   long checkpoint(Path folder);
+
+  /**
+   * Reads the whole of any replica's checkpoint, and changes nothing. Runs off the loop, may block,
+   * and may outlast the group. A machine that writes each checkpoint from memory, and checks it at
+   * the install, has nothing to do.
+   *
+   * @throws DamagedStateException if any of it is damaged
+   */
+  default void verify(Path checkpoint) {}
 
   /**
    * Replaces the state, atomically and durably, with another replica's checkpoint. The folder is

@@ -299,6 +299,16 @@ final class Replica implements ShardHost, LocalShard {
     raft().refetch(reason);
   }
 
+  @Override
+  public void inspect() {
+    raft().inspect();
+  }
+
+  @Override
+  public @Nullable String damage() {
+    return raft().status().damage();
+  }
+
   private CompletableFuture<Void> asLeader(Function<Leader, CompletableFuture<?>> work) {
     Leader present = leader;
     if (present == null) {

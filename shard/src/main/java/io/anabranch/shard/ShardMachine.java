@@ -3,12 +3,14 @@ package io.anabranch.shard;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
@@ -161,7 +163,26 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public long checkpoint(Path folder) {
-    return replica.store().checkpoint(folder);
+    try {
+      return replica.store().checkpoint(folder);
+    } catch (StoreException e) {
+      throw forRaft(e);
+    }
+  }
+
+  @Override
+  public void verify(Path checkpoint) {
+    try {
+      Storage.verify(checkpoint);
+    } catch (StoreException e) {
+      throw forRaft(e);
+    }
+  }
+
+  private static RuntimeException forRaft(StoreException fault) {
+    return StoreException.isDamage(fault)
+        ? new DamagedStateException(String.valueOf(fault.getMessage()), fault)
+        : fault;
   }
 
   @Override

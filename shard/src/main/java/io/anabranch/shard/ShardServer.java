@@ -149,7 +149,9 @@ public final class ShardServer implements AutoCloseable {
             group,
             PeerRequests.ShortOfDisk.class,
             peers,
-            (peer, _) -> loop.execute(() -> replica.disks().peerIsShort(peer.id()))));
+            (peer, _) ->
+                loop.execute(() ->
+                    replica.disks().peerIsShort(peer.id(), replica.store().freeDiskBytes()))));
     registrations.add(
         transport.receive(
             group,

@@ -36,6 +36,7 @@ public final class SimulatedProcess implements Scheduler {
   private Consumer<String> failpoints = _ -> {};
   private @Nullable Fiber fiber;
   private double stallChance;
+  private long diskDelayNanos;
   private boolean alive = true;
   private int pauses;
 
@@ -92,6 +93,11 @@ public final class SimulatedProcess implements Scheduler {
     stallChance = chance;
   }
 
+  /** Sets how much longer each task takes on the loop that writes a Raft log. */
+  public void slowDisk(Duration delay) {
+    diskDelayNanos = delay.toNanos();
+  }
+
   /** Runs a task as this process: now, when its pause ends, or never if it has crashed. */
   void run(Runnable task) {
     if (alive && pauses > 0) {
@@ -137,7 +143,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Loop loop(String loopName) {
-    return new SimulatedLoop();
+    return new SimulatedLoop(loopName.startsWith("raft-disk"));
   }
 
   @Override
@@ -207,14 +213,19 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   private final class SimulatedLoop implements Loop {
+    private final boolean writesLog;
     private long busyUntil;
     private int unfinished;
     private boolean closed;
 
+    SimulatedLoop(boolean writesLog) {
+      this.writesLog = writesLog;
+    }
+
     @Override
     public void execute(Runnable task) {
       if (!closed) {
-        busyUntil = Math.max(busyUntil, soon());
+        busyUntil = Math.max(busyUntil, soon() + (writesLog ? diskDelayNanos : 0));
         unfinished++;
         runAt(busyUntil, () -> finish(task));
       }

@@ -3,6 +3,7 @@ package io.anabranch.store;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
+import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDB;
 
 /**
  * Another store's checkpoint, opened through a private copy so that the folder itself never
@@ -37,15 +37,14 @@ final class RocksDonor implements Store.Donor {
     this.target = target;
     this.staging = staging;
     this.scratch = scratch;
+    // Every replica takes these same files, so none would have a good copy of a bad block.
+    Checksums.verify(checkpoint);
     Path copy = Folders.create(scratch.resolve("copy"));
     for (Path file : Folders.list(checkpoint)) {
       Path to = copy.resolve(file.getFileName());
       // RocksDB never changes an SST file, but may append to the others.
       Failures.call(() ->
           file.toString().endsWith(".sst") ? Files.createLink(to, file) : Files.copy(file, to));
-    }
-    if (!Files.exists(copy.resolve("CURRENT"))) {
-      throw Failures.damaged(checkpoint + " is not a checkpoint");
     }
     rocks = new Rocks(copy, tuning, Rocks.Use.COPY);
   }
@@ -80,8 +79,6 @@ final class RocksDonor implements Store.Donor {
 
   @Override
   public void stage(Map<TreeId, TreeId> trees) {
-    // Every replica takes these same files, so none would have a good copy of a bad block.
-    rocks.run(RocksDB::verifyChecksum);
     Map<Long, Long> families = new HashMap<>();
     try (View view = rocks.view()) {
       Writes writes = new Writes(target);

@@ -5,6 +5,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.store.build.Threads;
 import io.anabranch.store.build.Workers;
+import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
@@ -102,6 +103,15 @@ public final class Storage implements AutoCloseable {
       rocks.close();
       throw e;
     }
+  }
+
+  /**
+   * Reads every block of a {@link Store#checkpoint}, and changes nothing. Blocks. Any thread.
+   *
+   * @throws StoreException if one is damaged
+   */
+  public static void verify(Path checkpoint) {
+    Checksums.verify(checkpoint);
   }
 
   Tuning tuning() {

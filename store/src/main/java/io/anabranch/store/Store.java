@@ -57,7 +57,10 @@ public interface Store extends StoreReader, AutoCloseable {
    */
   Map<Bytes, Bytes> export(Path folder, List<Bytes> metaKeys);
 
-  /** Opens a copy of another store's checkpoint, to take trees from. Blocks. */
+  /**
+   * Opens a copy of another store's checkpoint, to take trees from, unless any block is damaged.
+   * Blocks.
+   */
   Donor openDonor(Path folder);
 
   /** Another store's checkpoint. */
@@ -66,8 +69,7 @@ public interface Store extends StoreReader, AutoCloseable {
 
     /**
      * Takes complete trees, without copying rows, and durably holds them under new ids (the map's
-     * values) until a reshape names those ids or {@link Store#discardStaged} is called. It takes
-     * nothing if any block is damaged. Blocks.
+     * values) until a reshape names those ids or {@link Store#discardStaged} is called. Blocks.
      */
     void stage(Map<TreeId, TreeId> trees);
 

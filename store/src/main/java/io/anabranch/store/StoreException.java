@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Futures;
 import org.jspecify.annotations.Nullable;
 
 /** The disk failed the store. The replica cannot go on with these files. */
@@ -17,6 +18,11 @@ public final class StoreException extends RuntimeException {
   public StoreException(Kind kind, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.kind = kind;
+  }
+
+  /** Returns whether a failure, as a future may have wrapped it, is one of damaged files. */
+  public static boolean isDamage(Throwable failure) {
+    return Futures.cause(failure) instanceof StoreException fault && fault.kind == Kind.DAMAGED;
   }
 
   public Kind kind() {

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -378,14 +380,40 @@ class StoreTest {
     replica.store.export(export, List.of());
     damage(
         Collections.max(tables(export), Comparator.comparingLong(file -> file.toFile().length())));
-    try (Replica mirror = new Replica(folder.resolve("mirror"));
-        Store.Donor donor = mirror.store.openDonor(export)) {
-      assertThatThrownBy(() -> donor.stage(Map.of(ROOT, ROOT)))
+    try (Replica mirror = new Replica(folder.resolve("mirror"))) {
+      assertThatThrownBy(() -> mirror.store.openDonor(export).stage(Map.of(ROOT, ROOT)))
           .isInstanceOfSatisfying(
               StoreException.class,
               e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
       assertThat(mirror.store.staged()).isEmpty();
     }
+  }
+
+  @Test
+  void verifyingACheckpointChangesNothingAndFindsDamageInAnyTableOrItsList() throws IOException {
+    load(3000);
+    replica.reshape(ALL);
+    Path checkpoint = folder.resolve("checkpoint");
+    replica.store.checkpoint(checkpoint);
+    Map<Path, Long> before = sizes(checkpoint);
+    Storage.verify(checkpoint);
+    assertThat(sizes(checkpoint)).isEqualTo(before);
+
+    List<Path> files = new ArrayList<>(tables(checkpoint));
+    files.add(checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip()));
+    assertThat(files).hasSizeGreaterThan(3);
+    for (Path file : files) {
+      byte[] sound = Files.readAllBytes(file);
+      damage(file);
+      assertThatThrownBy(() -> Storage.verify(checkpoint), "%s", file)
+          .matches(StoreException::isDamage);
+      Files.write(file, sound);
+    }
+  }
+
+  private static Map<Path, Long> sizes(Path folder) {
+    return Folders.list(folder).stream()
+        .collect(Collectors.toMap(file -> file, file -> file.toFile().length()));
   }
 
   private static void damage(Path file) {

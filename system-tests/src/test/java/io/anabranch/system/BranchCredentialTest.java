@@ -44,6 +44,7 @@ class BranchCredentialTest {
           "ReadHistory",
           "LeaseCheckpoint",
           "ReleaseCheckpoint",
+          "InspectFiles",
           "Pin",
           "ReadPinned",
           "Unpin");

@@ -61,7 +61,7 @@ public final class Feeder {
   private final Pacing pacing;
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
-  private volatile @Nullable String problem;
+  private volatile @Nullable RuntimeException problem;
   private boolean offTheLog;
   private long seedWellAtNanos;
   private @Nullable ReadAhead readAhead;
@@ -102,7 +102,15 @@ public final class Feeder {
   }
 
   public @Nullable String problem() {
-    return problem;
+    RuntimeException present = problem;
+    return present == null ? null : String.valueOf(present.getMessage());
+  }
+
+  /** Throws if waiting will not bring a seed. */
+  public void requireSoundProduction() {
+    if (problem instanceof AllDamagedException damaged) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, String.valueOf(damaged.getMessage()));
+    }
   }
 
   /**
@@ -125,7 +133,7 @@ public final class Feeder {
         if (problem == null && !stopped) {
           LOG.warn("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
         }
-        problem = String.valueOf(e.getMessage());
+        problem = e;
         readAhead = null;
         pacing.backOff();
       }
@@ -139,6 +147,7 @@ public final class Feeder {
             new View(
                 host.data().mirror(), host.data().feed(), host.data().store(), copier.failure()));
     if (!view.mirror().wanted()) {
+      problem = null;
       host.awaitOnLoop(() ->
           host.waiters()
               .until(() -> stopped || host.data().mirror().wanted(), Duration.ofSeconds(10)));

@@ -2,6 +2,8 @@ package io.anabranch.branching.feed;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.net.CallException;
@@ -99,6 +101,8 @@ public final class ProductionLink {
   /**
    * Takes a checkpoint on a follower if one is current, so that the leader does not feel the copy.
    * A replica whose files could not be used before is asked last, since they may be damaged.
+   *
+   * @throws AllDamagedException if every replica knows that they are
    */
   FeedRequests.Checkpoint leaseCheckpoint(@Nullable NodeId failed) {
     long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
@@ -108,15 +112,21 @@ public final class ProductionLink {
     order.sort(
         Comparator.<NodeId, Boolean>comparing(replica -> replica.equals(failed))
             .thenComparing(leader::equals));
-    NodeId last = order.removeLast();
+    CallException unavailable = null;
+    List<String> damage = new ArrayList<>();
     for (NodeId replica : order) {
       try {
         return lease(replica, position);
-      } catch (CallException _) {
-        // Any other replica serves as well.
+      } catch (CallException e) {
+        unavailable = e;
+      } catch (SqlException e) {
+        if (e.state() != SqlState.DATA_CORRUPTED) {
+          throw e;
+        }
+        damage.add(e.getMessage());
       }
     }
-    return lease(last, position);
+    throw unavailable != null ? unavailable : new AllDamagedException(shard, damage);
   }
 
   private FeedRequests.Checkpoint lease(NodeId replica, long position) {

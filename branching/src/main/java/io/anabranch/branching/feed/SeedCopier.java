@@ -2,6 +2,7 @@ package io.anabranch.branching.feed;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
+import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.support.Checkpoints;
 import io.anabranch.branching.support.Leases;
@@ -37,6 +38,7 @@ public final class SeedCopier implements AutoCloseable {
   private static final Duration NEXT_FILE = Duration.ofMillis(20);
   private static final Duration NEIGHBOUR_STALL = Duration.ofSeconds(5);
   private static final Duration RETRY = Duration.ofMillis(500);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
   /** After the seed, its files stay until no slower replica has read them for this long. */
   private static final Duration LINGER = Duration.ofSeconds(20);
@@ -44,6 +46,7 @@ public final class SeedCopier implements AutoCloseable {
   private static final int MAX_LINGERING = 2;
 
   private final ShardHost host;
+  private final Transport transport;
   private final Path root;
   private final List<NodeId> before;
   private final List<NodeId> peers;
@@ -58,6 +61,7 @@ public final class SeedCopier implements AutoCloseable {
 
   public SeedCopier(ShardHost host, Transport transport, List<NodeId> replicas) {
     this.host = host;
+    this.transport = transport;
     root = host.folder().resolve("seeds");
     Folders.create(root);
     before = replicas.subList(0, replicas.indexOf(transport.self())).reversed();
@@ -273,11 +277,22 @@ public final class SeedCopier implements AutoCloseable {
             cause.toString());
       }
       failure = "cannot copy production's files: " + cause.getMessage();
-      if (dueGeneration == seed.generation()) {
-        stopped = true;
-        host.loop().execute(() -> host.refetch("the files of the mirror's seed are gone"));
+      boolean damaged = StoreException.isDamage(cause);
+      if (damaged) {
+        transport.call(
+            seed.checkpoint().holder(),
+            host.shard(),
+            new FeedRequests.InspectFiles(),
+            REPORT_TIMEOUT);
       }
-      host.scheduler().sleep(RETRY);
+      // Damaged files are not copied twice. The leader begins another seed, or adopts this one.
+      do {
+        if (dueGeneration == seed.generation()) {
+          stopped = true;
+          host.loop().execute(() -> host.refetch("the files of the mirror's seed are gone"));
+        }
+        host.scheduler().sleep(RETRY);
+      } while (damaged && !stopped);
     }
   }
 }

@@ -36,12 +36,18 @@ public final class FeedRequests {
    */
   public record LogPage(long firstHeld, long lastPosition, int bytesLeft, LogRun run) {}
 
-  /** Asks one replica to keep a checkpoint for as long as it is being read. */
+  /**
+   * Asks one replica to keep a checkpoint for as long as it is being read. One that knows its files
+   * to be damaged answers {@code XX001}.
+   */
   public record LeaseCheckpoint(long leastPosition) implements Bulk<Checkpoint> {}
 
   /** A shard's files at one position, and the replica that holds them. */
   public record Checkpoint(
       NodeId holder, FileManifest manifest, LogTail tail, ProductionTables tables) {}
+
+  /** Tells a replica that a copy of its checkpoint was damaged. It checks its files for itself. */
+  public record InspectFiles() implements Bulk<Done> {}
 
   /** Ends a lease before it runs out. */
   public record ReleaseCheckpoint(String id) implements Bulk<Done> {}

@@ -4,6 +4,8 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.support.Checkpoints;
@@ -12,12 +14,14 @@ import io.anabranch.branching.support.Leases;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +68,10 @@ final class CheckpointServer implements AutoCloseable {
         FeedRequests.LeaseCheckpoint.class,
         LogServer.READERS,
         lease -> {
+          String damage = host.damage();
+          if (damage != null) {
+            throw new SqlException(SqlState.DATA_CORRUPTED, self + " has damaged files: " + damage);
+          }
           BooleanSupplier current = () -> data.get().position() >= lease.leastPosition();
           return waiters
               .until(current, CATCH_UP)
@@ -74,7 +82,19 @@ final class CheckpointServer implements AutoCloseable {
                 Store store = data.get().store();
                 String id = Long.toHexString(host.scheduler().random().nextLong());
                 return host.scheduler().offload(() -> checkpoint(store, id));
+              })
+              .whenComplete((_, failure) -> {
+                if (failure != null && StoreException.isDamage(failure)) {
+                  host.inspect();
+                }
               });
+        });
+    handlers.serve(
+        FeedRequests.InspectFiles.class,
+        LogServer.READERS,
+        _ -> {
+          host.inspect();
+          return CompletableFuture.completedFuture(Done.DONE);
         });
     handlers.serve(
         FeedRequests.ReleaseCheckpoint.class,

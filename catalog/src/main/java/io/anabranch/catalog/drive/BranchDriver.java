@@ -2,6 +2,8 @@ package io.anabranch.catalog.drive;
 
 import io.anabranch.api.Operation;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
@@ -78,7 +80,7 @@ final class BranchDriver {
     List<MirrorReport> mirrors;
     do {
       leader.checkCancelled(task);
-      mirrors = shards.askAll(keep);
+      mirrors = keepMirrors(keep);
       String text =
           mirrors.stream()
               .map(MirrorReport::problem)
@@ -97,6 +99,25 @@ final class BranchDriver {
                   false,
                   SwitchReport.NONE));
     } while (!mirrors.stream().allMatch(MirrorReport::seeded));
+  }
+
+  /** A branch that can never be seeded fails, and is dropped so that its name is free again. */
+  private List<MirrorReport> keepMirrors(BranchRequests.KeepMirror keep) {
+    try {
+      return shards.askAll(keep);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      term.update(draft -> {
+        Branch branch = draft.state().branch(id);
+        if (branch.phase() != Branch.Phase.DROPPING) {
+          draft.drop("abandon-" + id.value(), branch, task.user());
+          draft.audit(task.user(), "branch.drop", branch.name(), "production is damaged");
+        }
+      });
+      throw new Stopped(Failure.of(e));
+    }
   }
 
   private void takeProductionSchema() {

@@ -44,7 +44,12 @@ public final class DiskWatch {
     reportedAtLook.values().removeIf(look -> looks - look > REPORT_LIFE_LOOKS);
   }
 
-  public void peerIsShort(NodeId peer) {
+  /**
+   * Replicas hold the same data, so their disks fill together. This one learns at once whether it
+   * is short too, before the peer takes it for a successor with room.
+   */
+  public void peerIsShort(NodeId peer, long presentFreeBytes) {
+    freeBytes = presentFreeBytes;
     reportedAtLook.put(peer, looks);
   }
 

@@ -8,6 +8,7 @@ import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What the shard server does for its role. Methods are for the loop. */
 public interface ShardHost {
@@ -49,4 +50,12 @@ public interface ShardHost {
 
   /** Gives up this replica's data and fetches a snapshot from the leader. */
   void refetch(String reason);
+
+  /** Checks this replica's files, and replaces them from a peer if they are damaged. Any thread. */
+  void inspect();
+
+  /**
+   * Returns what is wrong with this replica's files, from when it is found until it is repaired.
+   */
+  @Nullable String damage();
 }

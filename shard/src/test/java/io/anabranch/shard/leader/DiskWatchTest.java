@@ -17,14 +17,22 @@ class DiskWatchTest {
     assertThat(disks.isShort()).isTrue();
     assertThat(disks.admits(100, false)).isTrue();
 
-    disks.peerIsShort(PEER);
+    disks.peerIsShort(PEER, SHORT);
     assertThat(disks.admits(100, false)).isFalse();
     assertThat(disks.admits(100, true)).isTrue();
   }
 
   @Test
+  void aDiskThatFilledWithThePeersIsShortBeforeItsNextLook() {
+    disks.look(DiskWatch.RESERVE_BYTES);
+    disks.peerIsShort(PEER, SHORT);
+
+    assertThat(disks.isShort()).isTrue();
+  }
+
+  @Test
   void writesResumeWhenAPeerStopsReporting() {
-    disks.peerIsShort(PEER);
+    disks.peerIsShort(PEER, SHORT);
     for (int look = 0; look < 5; look++) {
       disks.look(SHORT);
     }
@@ -47,7 +55,7 @@ class DiskWatchTest {
   @Test
   void noSuccessorTakesWritesWhileAMajorityIsShort() {
     disks.look(0);
-    disks.peerIsShort(PEER);
+    disks.peerIsShort(PEER, 0);
 
     assertThat(disks.successorAdmits(false)).isFalse();
     assertThat(disks.successorAdmits(true)).isTrue();

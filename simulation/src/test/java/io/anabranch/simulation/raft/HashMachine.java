@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Transport;
+import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftException;
@@ -26,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A state machine for one life of a member, which also plays the member's clients. */
 final class HashMachine implements StateMachine<Long> {
+  private static final String BAD_BLOCK = "bad-block";
+
   private final World world;
   private final History history;
   private final Member member;
@@ -169,13 +172,33 @@ final class HashMachine implements StateMachine<Long> {
 
   @Override
   public long checkpoint(Path folder) {
+    member.checkpoints++;
+    if (member.damage == Member.Damage.NO_CHECKPOINT) {
+      throw new DamagedStateException("a bad list of files", null);
+    }
     try {
       Files.write(
           Files.createDirectory(folder).resolve("state"), Wire.encode(State.class, state).array());
+      if (member.damage == Member.Damage.BAD_BLOCK) {
+        Files.createFile(folder.resolve(BAD_BLOCK));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return state.applied();
+  }
+
+  @Override
+  public void verify(Path checkpoint) {
+    if (Files.exists(checkpoint.resolve(BAD_BLOCK))) {
+      world.count("damaged checkpoint");
+      throw new DamagedStateException("a bad block", null);
+    }
+  }
+
+  @Override
+  public boolean shortOfDisk() {
+    return member.shortOfDisk;
   }
 
   @Override
@@ -190,6 +213,8 @@ final class HashMachine implements StateMachine<Long> {
             "a snapshot is at least as new as the state",
             installed,
             state);
+        world.check(!Files.exists(folder.resolve(BAD_BLOCK)), "damage does not spread", member.id);
+        member.damage = Member.Damage.NONE;
         state = installed;
         member.needsInstall = false;
         flush();

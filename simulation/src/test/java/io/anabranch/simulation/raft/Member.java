@@ -4,6 +4,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.simulation.SimulatedDisk;
 import io.anabranch.simulation.SimulatedNetwork;
@@ -21,6 +22,13 @@ import java.util.stream.IntStream;
 final class Member {
   private record Image(SimulatedDisk disk, State state) {}
 
+  /** What is wrong with the state's files, in a part that applying commands does not read. */
+  enum Damage {
+    NONE,
+    BAD_BLOCK,
+    NO_CHECKPOINT
+  }
+
   final NodeId id;
   private final World world;
   private final SimulatedNetwork network;
@@ -34,6 +42,9 @@ final class Member {
   HashMachine machine;
   State durable = State.EMPTY;
   Duration longestDowntime = Duration.ofSeconds(3);
+  Damage damage = Damage.NONE;
+  int checkpoints;
+  boolean shortOfDisk;
   boolean writing = true;
   boolean needsInstall;
   boolean stoppedCleanly;
@@ -69,6 +80,14 @@ final class Member {
                 history,
                 new RaftConfig(world.folder().resolve(id.name()), 0, id, ids, preferred, tuning)))
         .toList();
+  }
+
+  boolean leads() {
+    return process.alive() && machine.group().status().role() == RaftStatus.Role.LEADER;
+  }
+
+  boolean preferred() {
+    return id.equals(config.preferredLeader());
   }
 
   void start() {
@@ -121,6 +140,10 @@ final class Member {
   /** Goes down, and comes back with an earlier disk, of which the first is empty. */
   void rollBack() {
     rollBackTo(world.pick(images));
+  }
+
+  void wipe() {
+    rollBackTo(images.getFirst());
   }
 
   void forgetSinceLastImage() {

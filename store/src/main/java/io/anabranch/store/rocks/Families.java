@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.*;
+import org.rocksdb.Options;
 
 /**
  * The column families of one database, by number. Changing them blocks, so it is never for the
@@ -36,10 +37,20 @@ public final class Families {
         : Long.toString(family).getBytes(StandardCharsets.UTF_8);
   }
 
-  static long number(byte[] name) {
+  private static long number(byte[] name) {
     return Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)
         ? Space.RECORDS_FAMILY
         : Long.parseLong(new String(name, StandardCharsets.UTF_8));
+  }
+
+  /** RocksDB lists none if its manifest is damaged, and only says so when they are opened. */
+  static Set<Long> listedIn(Path folder) throws RocksDBException {
+    Set<Long> numbers = new TreeSet<>(List.of(Space.RECORDS_FAMILY));
+    try (Options options = new Options()) {
+      RocksDB.listColumnFamilies(options, folder.toString())
+          .forEach(name -> numbers.add(number(name)));
+    }
+    return numbers;
   }
 
   public ColumnFamilyHandle handle(long family) {

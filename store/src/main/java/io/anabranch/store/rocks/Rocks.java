@@ -114,10 +114,7 @@ public final class Rocks implements AutoCloseable {
     Set<Long> numbers =
         new TreeSet<>(List.of(Space.RECORDS_FAMILY, Space.LOG_FAMILY, Space.SHARED_FAMILY));
     if (Files.exists(folder.resolve("CURRENT"))) {
-      try (Options options = new Options()) {
-        RocksDB.listColumnFamilies(options, folder.toString())
-            .forEach(name -> numbers.add(Families.number(name)));
-      }
+      numbers.addAll(Families.listedIn(folder));
     }
     return List.copyOf(numbers);
   }

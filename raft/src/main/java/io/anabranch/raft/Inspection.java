@@ -1,0 +1,90 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Futures;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether this replica's files are damaged, when a copy of them was. The copier's word is
+ * not enough, since its own disk may be at fault. A replica that is damaged goes on working until a
+ * peer offers it another state, so a group never loses its last one to an inspection.
+ */
+final class Inspection {
+  private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
+
+  private final Replica replica;
+  private final StateMachine<?> machine;
+  private CompletableFuture<?> checkpointing = CompletableFuture.completedFuture(null);
+  private boolean running;
+  private int installs;
+  private @Nullable String damage;
+
+  Inspection(Replica replica, StateMachine<?> machine) {
+    this.replica = replica;
+    this.machine = machine;
+  }
+
+  void start() {
+    if (running || damage != null || replica.applier.needsSnapshot()) {
+      return;
+    }
+    running = true;
+    int inspected = installs;
+    Path folder =
+        SnapshotLender.outgoing(replica.config)
+            .resolve(Long.toHexString(replica.scheduler.random().nextLong()));
+    checkpointing = replica.scheduler.offload(() -> replica.snapshots.checkpoint(folder));
+    checkpointing
+        .thenCompose(_ -> verify(folder))
+        .whenCompleteAsync(
+            (_, failure) -> {
+              running = false;
+              replica.scheduler.offload(() -> SnapshotFetcher.delete(folder));
+              if (inspected == installs) {
+                conclude(failure == null ? null : Futures.cause(failure));
+              }
+            },
+            replica.strand);
+  }
+
+  /** Fails with a {@link DamagedStateException} if a checkpoint, of any replica, is damaged. */
+  CompletableFuture<?> verify(Path checkpoint) {
+    return replica.scheduler.offload(() -> {
+      machine.verify(checkpoint);
+      return true;
+    });
+  }
+
+  private void conclude(@Nullable Throwable failure) {
+    int group = replica.config.group();
+    switch (failure) {
+      case null -> LOG.info("Group {} found this replica's files sound", group);
+      case DamagedStateException found -> {
+        damage = String.valueOf(found.getMessage());
+        LOG.warn("Group {} found this replica's files damaged: {}", group, damage);
+      }
+      default -> LOG.warn("Group {} could not inspect this replica's files", group, failure);
+    }
+  }
+
+  boolean running() {
+    return running;
+  }
+
+  @Nullable String damage() {
+    return damage;
+  }
+
+  void installed() {
+    installs++;
+    damage = null;
+  }
+
+  /** Completes when no checkpoint is being taken. */
+  CompletableFuture<?> quiet() {
+    return checkpointing.exceptionally(_ -> null);
+  }
+}

@@ -1,0 +1,73 @@
+package io.anabranch.simulation.raft;
+
+import io.anabranch.simulation.raft.Member.Damage;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Damage that no work has run into, in the files of a replica that is asked to lend them. */
+class DamagedStateSimulationTest {
+  @Test
+  void aDamagedLeaderAndAnEmptyFollowerAreBothFilledByTheThird() {
+    Group.run(
+        3,
+        group -> {
+          Member leader = group.leader();
+          damage(group, leader);
+          int before = leader.checkpoints;
+          Member emptied = group.world.pick(group.others(leader));
+          // Enough writes that the log no longer starts at the beginning.
+          group.director.sleep(Duration.ofSeconds(8));
+          group.network.loseWithChance(group.world.pick(List.of(0.0, 0.01)));
+          emptied.wipe();
+          group.until("the empty replica is filled", emptied::whole);
+          group.network.loseWithChance(0);
+          group.takesWrites();
+          group.converges();
+          if (leader.checkpoints > before) {
+            group.world.check(leader.damage == Damage.NONE, "a lender of damage is repaired");
+            group.world.count("repaired lender");
+          }
+        },
+        "damaged checkpoint",
+        "repaired lender");
+  }
+
+  @Test
+  void anInspectionRepairsADamagedReplicaAndLeavesTheOthersAlone() {
+    Group.run(
+        3,
+        group -> {
+          Member damaged = group.world.pick(group.members);
+          damage(group, damaged);
+          group.members.forEach(member -> member.machine.group().inspect());
+          group.until("the damage is repaired", () -> damaged.damage == Damage.NONE);
+          group.takesWrites();
+          group.converges();
+        },
+        "snapshot");
+  }
+
+  @Test
+  void aGroupWithNoSoundReplicaWorksOnAndSaysSo() {
+    for (int size : List.of(1, 3)) {
+      Group.run(
+          size,
+          group -> {
+            group.members.forEach(member -> damage(group, member));
+            group.world.pick(group.members).machine.group().inspect();
+            group.director.sleep(Duration.ofSeconds(15));
+            group.takesWrites();
+            group.until(
+                "the leader names the damage",
+                () ->
+                    String.valueOf(group.leader().machine.group().status().waiting())
+                        .contains("a bad"));
+          });
+    }
+  }
+
+  private static void damage(Group group, Member member) {
+    member.damage = group.world.pick(List.of(Damage.BAD_BLOCK, Damage.NO_CHECKPOINT));
+  }
+}

@@ -1,0 +1,154 @@
+package io.anabranch.system;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.anabranch.base.DurableFiles;
+import io.anabranch.testkit.cluster.NodeStatus;
+import io.anabranch.testkit.cluster.Outcome;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A production replica has bad blocks that nothing has read, and is asked to lend its files. */
+class DamagedFilesTest {
+  private static final String DAMAGE = "a run of wrong bytes";
+  private static final String SUM = "SELECT count(*), sum(n) FROM t";
+  private static final String WHOLE = "100000|5000050000";
+  private static final long LARGE_FILE_BYTES = 256 << 10;
+
+  @Test
+  void aDamagedLeaderAndAnEmptyFollowerAreBothFilledByTheThird() throws Exception {
+    try (var cluster = TestCluster.start(1, 3)) {
+      load(cluster, /* ballastMegabytes= */ 200);
+      NodeStatus leader = preferredLeader(cluster);
+      NodeStatus emptied = followers(cluster, leader).getFirst();
+      try (var _ = writer(cluster)) {
+        damage(leader);
+        cluster.kill(emptied);
+        DurableFiles.delete(emptied.dataDir());
+        cluster.up();
+        awaitRepair(List.of(leader, emptied), 2);
+      }
+      preferredLeader(cluster);
+      assertThat(cluster.query(PRODUCTION, SUM)).containsExactly(WHOLE);
+    }
+  }
+
+  @Test
+  void aFollowerThatLendsADamagedSeedIsRepaired() throws Exception {
+    try (var cluster = TestCluster.start(1, 3)) {
+      load(cluster, /* ballastMegabytes= */ 0);
+      // Either of them may be asked first.
+      List<NodeStatus> followers = followers(cluster, preferredLeader(cluster));
+      try (var _ = writer(cluster)) {
+        for (NodeStatus follower : followers) {
+          damage(follower);
+        }
+        cluster.ok("branch", "create", "b");
+        awaitRepair(followers, 1);
+      }
+      assertThat(cluster.query("b", SUM)).containsExactly(WHOLE);
+    }
+  }
+
+  @Test
+  void aLoneReplicaFailsTheBranchWithTheCauseAndWorksOn() throws Exception {
+    try (var cluster = TestCluster.start(1, 1)) {
+      load(cluster, /* ballastMegabytes= */ 0);
+      try (var _ = writer(cluster)) {
+        damage(cluster.leader("production", 0));
+        for (int attempt = 0; attempt < 2; attempt++) {
+          Outcome outcome = cluster.run("branch", "create", "b");
+          assertThat(outcome.exitCode()).isNotZero();
+          assertThat(outcome.output())
+              .contains("production-1 has damaged files", "checksum", ".sst");
+          await().until(() -> !cluster.run("branch", "list").output().contains("\"b\""));
+        }
+        assertThat(cluster.run("status").output()).contains("has damaged files");
+      }
+    }
+  }
+
+  /** Ballast pushes the first entries out of the Raft log. A restart puts every row in a file. */
+  private static void load(TestCluster cluster, int ballastMegabytes) throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE t (id int PRIMARY KEY, n int)",
+        "CREATE TABLE later (id bigint PRIMARY KEY, memo text)",
+        "INSERT INTO t SELECT i, i FROM generate_series(1, 100000) i");
+    for (int id = 0; id < ballastMegabytes; id++) {
+      cluster.execute(PRODUCTION, "INSERT INTO later VALUES (" + id + ", repeat('x', 1000000))");
+    }
+    cluster.ok("down");
+    cluster.up();
+  }
+
+  private static SteadyWriter writer(TestCluster cluster) throws SQLException {
+    return new SteadyWriter(cluster, "later", "INSERT INTO later (id) VALUES (?)");
+  }
+
+  private static NodeStatus preferredLeader(TestCluster cluster) {
+    return await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> cluster.leader("production", 0), leader -> leader.id().equals("production-1"));
+  }
+
+  private static List<NodeStatus> followers(TestCluster cluster, NodeStatus leader) {
+    return cluster.nodes().stream()
+        .filter(node -> node.cluster().equals("production") && !node.shards().isEmpty())
+        .filter(node -> !node.id().equals(leader.id()))
+        .toList();
+  }
+
+  private static void damage(NodeStatus node) throws IOException {
+    assertThat(largeTables(node)).isNotEmpty();
+    for (Path table : largeTables(node)) {
+      try (var file = new RandomAccessFile(table.toFile(), "rw")) {
+        file.seek(file.length() / 4);
+        file.writeBytes(DAMAGE);
+      }
+    }
+  }
+
+  private static void awaitRepair(List<NodeStatus> nodes, int count) {
+    await("sound files")
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> {
+          int sound = 0;
+          for (NodeStatus node : nodes) {
+            sound += isSound(node) ? 1 : 0;
+          }
+          return sound >= count;
+        });
+  }
+
+  private static boolean isSound(NodeStatus node) throws IOException {
+    List<Path> tables = largeTables(node);
+    for (Path table : tables) {
+      if (Files.readString(table, ISO_8859_1).contains(DAMAGE)) {
+        return false;
+      }
+    }
+    return !tables.isEmpty();
+  }
+
+  private static List<Path> largeTables(NodeStatus node) throws IOException {
+    try (Stream<Path> files = Files.walk(node.dataDir())) {
+      return files
+          .filter(file -> file.toString().matches(".*/store-\\d+/\\d+\\.sst"))
+          .filter(file -> file.toFile().length() > LARGE_FILE_BYTES)
+          .toList();
+    }
+  }
+}
