@@ -161,6 +161,19 @@ class StoreTest {
   }
 
   @Test
+  void aBuildsRowsAreRememberedAfterACrash() {
+    load(3000);
+    replica.reshape(ALL);
+    replica.await(ALL.keySet());
+    BuildProgress built = replica.ask(s -> s.progress(INDEX));
+    assertThat(built.rowsDone()).isEqualTo(3000);
+    replica.store.flush();
+    replica.crash();
+    assertThat(replica.<BuildProgress>ask(s -> s.progress(INDEX))).isEqualTo(built);
+    assertThat(replica.ask(s -> s.progress(ROOT)).rowsTotal()).isZero();
+  }
+
+  @Test
   void stagedTreesSurviveACrashAndNeedNoBuild() {
     load(3000);
     replica.reshape(ALL);

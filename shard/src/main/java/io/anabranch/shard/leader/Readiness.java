@@ -84,7 +84,7 @@ final class Readiness {
     long largest = 0;
     long bytes = 0;
     for (TreeId tree : trees) {
-      BuildProgress build = progressOf(id, tree);
+      BuildProgress build = store.progress(tree);
       done += build.rowsDone();
       total += build.rowsTotal();
       bytes += build.bytesDone();
@@ -99,22 +99,6 @@ final class Readiness {
                 .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
             : null;
     return new Progress(phase, copied, rows, bytes, misfits, 0, longestBlockMicros, failure);
-  }
-
-  /**
-   * A replica that got its shadows in a snapshot, or has restarted, does not remember their build.
-   * A branch may share trees that it never built, and those count for nothing.
-   */
-  private BuildProgress progressOf(DatabaseId id, TreeId tree) {
-    Store store = term.shard().store();
-    BuildProgress build = store.progress(tree);
-    if (!id.equals(DatabaseId.PRODUCTION)
-        || build.phase() != BuildProgress.Phase.COMPLETE
-        || build.rowsTotal() > 0) {
-      return build;
-    }
-    long rows = store.tree(tree, null).count();
-    return new BuildProgress(build.phase(), rows, rows, build.bytesDone(), null);
   }
 
   /** Lists the misfits as of now. On a branch that may take a scan, so it runs off the loop. */

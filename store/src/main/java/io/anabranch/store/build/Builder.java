@@ -7,6 +7,7 @@ import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.tree.Build;
+import io.anabranch.store.tree.Effort;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Tree;
 import io.micrometer.core.instrument.Counter;
@@ -39,7 +40,7 @@ public final class Builder {
   private final Counter builtRows = Metrics.counter("anabranch.store.build.rows");
   private final Runnable onEnd;
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
-  private final Map<TreeId, BuildProgress> outcomes = new HashMap<>();
+  private final Map<TreeId, BuildProgress> failures = new HashMap<>();
   private volatile Runnable listener = () -> {};
   private volatile boolean stopped;
 
@@ -87,7 +88,7 @@ public final class Builder {
     ledger.shape().builds().stream()
         .filter(build -> !jobs.containsKey(build.id()))
         .forEach(this::start);
-    outcomes.keySet().removeIf(id -> ledger.shape().tree(id) == null);
+    failures.keySet().removeIf(id -> ledger.shape().tree(id) == null);
   }
 
   private void start(Build build) {
@@ -95,7 +96,7 @@ public final class Builder {
     Meter meter = new Meter(build.input().tally().count(), builtRows);
     Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), meter, build);
     jobs.put(build.id(), job);
-    build.members().forEach(member -> outcomes.remove(member.id()));
+    build.members().forEach(member -> failures.remove(member.id()));
     workers
         .scheduler()
         .spawn("build", () -> job.run(() -> listener.run()))
@@ -123,19 +124,8 @@ public final class Builder {
 
   private void complete(Job job, Build built) {
     BuildProgress last = job.progress();
-    built
-        .members()
-        .forEach(member ->
-            outcomes.put(
-                member.id(),
-                new BuildProgress(
-                    BuildProgress.Phase.COMPLETE,
-                    last.rowsTotal(),
-                    last.rowsTotal(),
-                    last.bytesDone(),
-                    null)));
     try {
-      ledger.complete(built);
+      ledger.complete(built, new Effort(last.rowsTotal(), last.bytesDone()));
     } catch (StoreException e) {
       fail(job, e);
     }
@@ -151,7 +141,7 @@ public final class Builder {
     BuildProgress last = job.progress();
     String reason = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
     members.forEach(id ->
-        outcomes.put(
+        failures.put(
             id,
             new BuildProgress(
                 BuildProgress.Phase.FAILED,
@@ -178,14 +168,14 @@ public final class Builder {
 
   public BuildProgress progress(TreeId id) {
     Tree tree = ledger.shape().tree(id);
-    BuildProgress outcome = outcomes.get(id);
     if (tree != null && tree.spaces() != null) {
-      return outcome != null && outcome.failure() == null
-          ? outcome
-          : new BuildProgress(BuildProgress.Phase.COMPLETE, 0, 0, 0, null);
+      Effort effort = ledger.shape().effort(id);
+      return new BuildProgress(
+          BuildProgress.Phase.COMPLETE, effort.rows(), effort.rows(), effort.bytes(), null);
     }
-    if (outcome != null && outcome.failure() != null) {
-      return outcome;
+    BuildProgress failed = failures.get(id);
+    if (failed != null) {
+      return failed;
     }
     for (Build build : ledger.shape().builds()) {
       Job job = jobs.get(build.id());

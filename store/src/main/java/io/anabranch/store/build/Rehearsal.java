@@ -27,6 +27,7 @@ import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Build;
+import io.anabranch.store.tree.Effort;
 import io.anabranch.store.tree.Frozen;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Tally;
@@ -171,7 +172,7 @@ public final class Rehearsal implements AutoCloseable {
     Build loaded = ledger.load(placed, placed.spaces(), Map.of());
     insert(ledger, 2);
     ledger.catchUp(loaded, Bytes.EMPTY, () -> true);
-    ledger.complete(loaded);
+    ledger.complete(loaded, Effort.NONE);
   }
 
   private void insert(Ledger ledger, long number) {

@@ -53,7 +53,7 @@ public final class Families {
     return numbers;
   }
 
-  public ColumnFamilyHandle handle(long family) {
+  ColumnFamilyHandle handle(long family) {
     ColumnFamilyHandle handle = handles.get(family);
     if (handle == null) {
       throw Failures.damaged("column family " + family + " is missing");

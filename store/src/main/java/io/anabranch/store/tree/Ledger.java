@@ -154,8 +154,8 @@ public final class Ledger {
     return more ? scan.key().copy() : null;
   }
 
-  public void complete(Build build) {
-    edit(editor -> editor.complete(build));
+  public void complete(Build build, Effort effort) {
+    edit(editor -> editor.complete(build, effort));
   }
 
   /** Gives up a build. Its members wait until {@link #retry}. */

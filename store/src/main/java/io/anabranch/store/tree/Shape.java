@@ -33,19 +33,25 @@ import org.jspecify.annotations.Nullable;
  * Every tree, freeze and build of a store at one moment. It is immutable, so snapshots share it.
  */
 public final class Shape {
-  static final Shape EMPTY = new Shape(Map.of(), Map.of(), Map.of());
+  static final Shape EMPTY = new Shape(Map.of(), Map.of(), Map.of(), Map.of());
 
   final Map<TreeId, Tree> trees;
   final Map<FreezeId, Freeze> freezes;
   final Map<Long, Build> builds;
+  final Map<TreeId, Effort> efforts;
   private final Map<Space, Set<Space>> images = new HashMap<>();
 
   private final Supplier<Forest> forest = Suppliers.memoize(this::toForest);
 
-  Shape(Map<TreeId, Tree> trees, Map<FreezeId, Freeze> freezes, Map<Long, Build> builds) {
+  Shape(
+      Map<TreeId, Tree> trees,
+      Map<FreezeId, Freeze> freezes,
+      Map<Long, Build> builds,
+      Map<TreeId, Effort> efforts) {
     this.trees = trees;
     this.freezes = freezes;
     this.builds = builds;
+    this.efforts = efforts;
     frozen().forEach(this::capture);
     builds.values().stream()
         .filter(build -> !build.loaded())
@@ -70,6 +76,10 @@ public final class Shape {
 
   public Collection<Build> builds() {
     return builds.values();
+  }
+
+  public Effort effort(TreeId id) {
+    return efforts.getOrDefault(id, Effort.NONE);
   }
 
   public @Nullable Tree tree(TreeId id) {
@@ -100,7 +110,7 @@ public final class Shape {
 
   /** Returns the spaces of the complete trees. */
   public Set<Space> treeSpaces() {
-    return new Shape(trees, Map.of(), Map.of()).usedSpaces();
+    return new Shape(trees, Map.of(), Map.of(), Map.of()).usedSpaces();
   }
 
   /** Returns every space that is in use. All others are garbage. */
@@ -114,7 +124,10 @@ public final class Shape {
   Set<Space> releasedBy(Shape next) {
     Set<Space> released =
         new Shape(
-                notIn(next.trees, trees), notIn(next.freezes, freezes), notIn(next.builds, builds))
+                notIn(next.trees, trees),
+                notIn(next.freezes, freezes),
+                notIn(next.builds, builds),
+                Map.of())
             .usedSpaces();
     if (!released.isEmpty()) {
       next.forEachSpace(released::remove);
@@ -169,7 +182,8 @@ public final class Shape {
     return new Shape(
         readAll(view, Space.TREES, TreeId::new, Tree.class),
         readAll(view, Space.FREEZES, FreezeId::new, Freeze.class),
-        readAll(view, Space.BUILDS, Long::valueOf, Build.class));
+        readAll(view, Space.BUILDS, Long::valueOf, Build.class),
+        readAll(view, Space.EFFORTS, TreeId::new, Effort.class));
   }
 
   static <K, V> Map<K, V> readAll(View view, Space space, LongFunction<K> key, Class<V> type) {
@@ -189,6 +203,7 @@ public final class Shape {
     writeChanged(writes, Space.TREES, TreeId::value, Tree.class, earlier.trees, trees);
     writeChanged(writes, Space.FREEZES, FreezeId::value, Freeze.class, earlier.freezes, freezes);
     writeChanged(writes, Space.BUILDS, Long::longValue, Build.class, earlier.builds, builds);
+    writeChanged(writes, Space.EFFORTS, TreeId::value, Effort.class, earlier.efforts, efforts);
   }
 
   private static <K, V> void writeChanged(

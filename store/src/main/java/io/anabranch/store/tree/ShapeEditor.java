@@ -24,6 +24,7 @@ final class ShapeEditor {
   private final Map<TreeId, Tree> trees;
   private final Map<FreezeId, Freeze> freezes;
   private final Map<Long, Build> builds;
+  private final Map<TreeId, Effort> efforts;
 
   private final Set<TreeId> adopted = new HashSet<>();
 
@@ -33,6 +34,7 @@ final class ShapeEditor {
     trees = new LinkedHashMap<>(old.trees);
     freezes = new LinkedHashMap<>(old.freezes);
     builds = new LinkedHashMap<>(old.builds);
+    efforts = new LinkedHashMap<>(old.efforts);
   }
 
   void reshape(Forest forest, Staging staging) {
@@ -167,10 +169,11 @@ final class ShapeEditor {
     builds.remove(build.id());
   }
 
-  void complete(Build build) {
+  void complete(Build build, Effort effort) {
     builds.remove(build.id());
     for (Build.Member member : build.members()) {
       trees.put(member.id(), new Tree(member.definition(), build.spaces().get(member.id()), false));
+      efforts.put(member.id(), effort);
     }
   }
 
@@ -194,7 +197,8 @@ final class ShapeEditor {
       }
     }
     passes.values().forEach(this::start);
-    return new Shape(trees, freezes, builds);
+    efforts.keySet().retainAll(trees.keySet());
+    return new Shape(trees, freezes, builds, efforts);
   }
 
   private static boolean isBuiltWith(Build.Member head, TreeDef.Derived child) {
@@ -237,6 +241,7 @@ final class ShapeEditor {
           trees.put(
               member.id(),
               new Tree(definition, Spaces.allocate(definition, writer::newTreeSpace), false));
+          efforts.remove(member.id());
           changed = true;
         }
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
+import io.anabranch.store.rocks.Compactions;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
@@ -166,7 +167,7 @@ class TablesTest {
     }
     rocks.families().flush();
     List<TableFile> files = link();
-    rocks.run(db -> db.compactRange(rocks.families().handle(space.family())));
+    Compactions.compact(rocks, space.family());
     for (View view : views) {
       Bytes from = key(random);
       Bytes to = Collections.max(List.of(from, key(random)));
