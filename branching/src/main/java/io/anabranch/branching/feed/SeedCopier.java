@@ -19,11 +19,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,9 +50,8 @@ public final class SeedCopier implements AutoCloseable {
   private final List<NodeId> peers;
   private final FileTransfer transfer;
   private final Transport.Registration serving;
-  private final Map<String, Path> folders = new ConcurrentHashMap<>();
-  private final Leases<String, String> lingering;
-  private @Nullable Copy copy;
+  private final Leases<String, Path> lingering;
+  private volatile @Nullable Copy copy;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
   private boolean swept;
   private volatile long dueGeneration = -1;
@@ -72,10 +69,7 @@ public final class SeedCopier implements AutoCloseable {
     serving =
         transfer.serve(
             Set.of(NodeKind.BRANCH_SHARD),
-            id -> {
-              lingering.use(id);
-              return Optional.ofNullable(folders.get(id)).map(FileTransfer::finishedFiles);
-            });
+            id -> copying(id).or(() -> lingering.use(id)).map(FileTransfer::finishedFiles));
   }
 
   /** Starts or stops copying, to match the replicated state. For the loop. */
@@ -92,7 +86,6 @@ public final class SeedCopier implements AutoCloseable {
     if (seed != null && copy == null) {
       Copy next = new Copy(seed);
       copy = next;
-      folders.put(next.id(), root.resolve(next.id()));
       lastTask =
           lastTask
               .exceptionally(_ -> null)
@@ -117,16 +110,21 @@ public final class SeedCopier implements AutoCloseable {
   private void stop(Copy old) {
     old.stopped = true;
     old.fetch.cancel(false);
+    lingering.grant(old.id(), old.folder());
     copy = null;
     lastTask = lastTask.thenCompose(_ -> discardStaged(old.store));
-    lingering.grant(old.id(), old.id());
   }
 
-  private void retire(String id) {
-    if (copy == null || !copy.id().equals(id)) {
-      folders.remove(id);
-      Checkpoints.retire(root.resolve(id), host.scheduler());
-      host.scheduler().offload(() -> delete(FileTransfer.partial(root.resolve(id))));
+  /** Returns the folder of the present copy, if it has this id. Any thread. */
+  private Optional<Path> copying(String id) {
+    return Optional.ofNullable(copy).filter(present -> present.id().equals(id)).map(Copy::folder);
+  }
+
+  /** A snapshot restarts the copy of the same seed, whose folder must then stay. */
+  private void retire(Path folder) {
+    if (copy == null || !copy.folder().equals(folder)) {
+      Checkpoints.retire(folder, host.scheduler());
+      host.scheduler().offload(() -> delete(FileTransfer.partial(folder)));
     }
   }
 
@@ -194,6 +192,10 @@ public final class SeedCopier implements AutoCloseable {
       return seed.checkpoint().manifest().id();
     }
 
+    Path folder() {
+      return root.resolve(id());
+    }
+
     Done run() {
       while (!stopped && !staged) {
         try {
@@ -236,7 +238,7 @@ public final class SeedCopier implements AutoCloseable {
           transfer.fetch(
               sources,
               seed.checkpoint().manifest(),
-              root.resolve(id()),
+              folder(),
               held -> {
                 if (held > bytes) {
                   bytes = held;
@@ -259,9 +261,9 @@ public final class SeedCopier implements AutoCloseable {
     private Done stage() {
       Failpoints.reach("seed.copied");
       try {
-        Checkpoints.stage(store, root.resolve(id()), seed.trees());
+        Checkpoints.stage(store, folder(), seed.trees());
       } catch (StoreException e) {
-        Folders.delete(root.resolve(id()));
+        Folders.delete(folder());
         throw e;
       }
       Failpoints.reach("seed.staged");
