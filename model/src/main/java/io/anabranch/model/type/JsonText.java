@@ -90,7 +90,7 @@ final class JsonText {
     if (depth > MAX_DEPTH) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
-          "jsonb is nested more than " + MAX_DEPTH + " levels deep");
+          "a jsonb value lies inside more than " + MAX_DEPTH + " arrays and objects");
     }
   }
 
