@@ -1,6 +1,7 @@
 package io.anabranch.api;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Every node of both clusters and the catalog. */
@@ -24,6 +25,7 @@ public record ClusterStatus(List<Node> nodes) {
    *
    * @param pid 0 if it does not answer
    * @param up whether it runs and has caught up
+   * @param warming whether it would still be slow as a leader
    * @param problem why it is not up
    */
   public record Node(
@@ -33,8 +35,17 @@ public record ClusterStatus(List<Node> nodes) {
       long pid,
       String dataDir,
       boolean up,
+      boolean warming,
       List<Replica> shards,
-      @Nullable String problem) {}
+      @Nullable String problem) {
+    /** Returns how it is, in a few words. */
+    public String describe() {
+      if (up) {
+        return warming ? "up, warming" : "up";
+      }
+      return Objects.requireNonNullElse(problem, "down");
+    }
+  }
 
   /** One replica on a node. A catalog node reports the catalog's group as shard 0. */
   public record Replica(int shard, boolean leader) {}

@@ -10,7 +10,6 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.Verification;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,7 +36,7 @@ final class Reports {
                 node.shards().stream()
                     .map(replica -> replica.shard() + (replica.leader() ? "*" : ""))
                     .toList(),
-                node.up() ? "up" : Objects.requireNonNullElse(node.problem(), "down")));
+                node.describe()));
   }
 
   static String branch(BranchStatus status) {

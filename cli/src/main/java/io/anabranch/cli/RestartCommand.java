@@ -1,6 +1,5 @@
 package io.anabranch.cli;
 
-import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.cli.local.LocalCluster;
@@ -16,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A rolling restart, which touches a node only while all the others are up. */
+/** A rolling restart, which touches a node only while all the others are up and warm. */
 @Command(
     name = "restart",
     description = "Restart nodes one at a time, each only while all the others are up.")
@@ -46,7 +45,7 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
     for (NodeConfig node : nodes) {
       monitors.await(
           config.nodes().stream().filter(other -> !other.equals(node)).toList(),
-          ClusterStatus.Node::up,
+          status -> status.up() && !status.warming(),
           patience);
       long before = monitors.status(node).pid();
       System.err.println("Restarting " + node.id());

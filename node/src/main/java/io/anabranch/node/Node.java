@@ -127,7 +127,7 @@ public final class Node implements java.io.Closeable {
     Service current = service;
     if (current == null || stopping) {
       return new Health(
-          pid, config.dataDir().toString(), stopping ? "stopping" : "starting", List.of());
+          pid, config.dataDir().toString(), stopping ? "stopping" : "starting", false, List.of());
     }
     var replicas =
         current.replicas().entrySet().stream()
@@ -135,7 +135,12 @@ public final class Node implements java.io.Closeable {
                 new ReplicaHealth(
                     replica.getKey(), replica.getValue().status().role() == RaftStatus.Role.LEADER))
             .toList();
-    return new Health(pid, config.dataDir().toString(), current.problem().orElse(null), replicas);
+    return new Health(
+        pid,
+        config.dataDir().toString(),
+        current.problem().orElse(null),
+        current.warming(),
+        replicas);
   }
 
   private ClusterStatus.Node status() {
@@ -147,6 +152,7 @@ public final class Node implements java.io.Closeable {
         health.pid(),
         health.dataDir(),
         health.problem() == null,
+        health.warming(),
         health.replicas().stream()
             .map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader()))
             .toList(),

@@ -12,6 +12,11 @@ interface Service extends java.io.Closeable {
   /** Returns the node's Raft replicas by shard. The catalog's group is shard 0. */
   Map<Integer, RaftGroup<?>> replicas();
 
+  /** Returns whether the node would still be slow as a leader. */
+  default boolean warming() {
+    return false;
+  }
+
   /** Returns why the node is not ready for work, if it is not. */
   default Optional<String> problem() {
     return replicas().entrySet().stream()

@@ -56,6 +56,11 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
   }
 
   @Override
+  public boolean warming() {
+    return warmUp.underWay();
+  }
+
+  @Override
   public void close() {
     servers.stream()
         .map(server ->

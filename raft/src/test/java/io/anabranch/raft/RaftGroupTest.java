@@ -136,10 +136,14 @@ class RaftGroupTest {
   }
 
   private void start(int size) {
+    start(size, null);
+  }
+
+  private void start(int size, NodeId preferred) {
     var ids = IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList();
     ids.forEach(id ->
         members.add(
-            new Member(new RaftConfig(folder.resolve(id.name()), 0, id, ids, null, SMALL))));
+            new Member(new RaftConfig(folder.resolve(id.name()), 0, id, ids, preferred, SMALL))));
     members.forEach(Member::open);
   }
 
@@ -331,6 +335,23 @@ class RaftGroupTest {
     closed.join();
     until(() -> old.leading == 0);
     assertThat(leader()).isSameAs(first);
+  }
+
+  @Test
+  void leadershipReturnsToThePreferredReplicaOnlyOnceItIsWarm() {
+    start(3, new NodeId("n0"));
+    Member preferred = members.getFirst();
+    var warming = new CompletableFuture<Void>();
+    leader();
+    preferred.group.coldUntil(warming);
+    until(() -> {
+      scheduler.await(preferred.group.handOver());
+      return leader() != preferred;
+    });
+    scheduler.sleep(Ticks.LENGTH.multipliedBy(Ticks.PREFERRED_STEADY).plus(HEARTBEATS));
+    assertThat(leader()).isNotSameAs(preferred);
+    warming.complete(null);
+    until(() -> preferred.leading > 0);
   }
 
   @Test

@@ -113,6 +113,7 @@ public final class Nodes {
         0,
         member.dataDir(),
         "it does not answer",
+        false,
         IntStream.range(0, groups.size())
             .filter(shard -> groups.get(shard).contains(member.id()))
             .mapToObj(shard -> new HealthRequests.ReplicaHealth(shard, false))
@@ -139,6 +140,7 @@ public final class Nodes {
         health.pid(),
         health.dataDir(),
         health.problem() == null,
+        health.warming(),
         health.replicas().stream()
             .map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader()))
             .toList(),

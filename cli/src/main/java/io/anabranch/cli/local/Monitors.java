@@ -17,7 +17,6 @@ import java.net.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -72,6 +71,7 @@ public final class Monitors {
           pid,
           node.dataDir().toString(),
           false,
+          false,
           shards.stream().map(shard -> new ClusterStatus.Replica(shard, false)).toList(),
           pid == 0 && NodeConfig.isLoopback(node.host()) ? NOT_RUNNING : NOT_ANSWERING);
     }
@@ -94,11 +94,7 @@ public final class Monitors {
                 + patience.toSeconds()
                 + " s for:"
                 + late.stream()
-                    .map(node ->
-                        "\n  "
-                            + node.id()
-                            + ": "
-                            + Objects.requireNonNullElse(node.problem(), "up"))
+                    .map(node -> "\n  " + node.id() + ": " + node.describe())
                     .collect(Collectors.joining()));
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());

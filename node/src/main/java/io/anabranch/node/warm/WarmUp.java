@@ -40,6 +40,7 @@ public final class WarmUp implements AutoCloseable {
   private final Path folder;
   private final Scheduler scheduler;
   private CompletableFuture<?> rehearsing = CompletableFuture.completedFuture(null);
+  private boolean undecided;
   private volatile boolean closed;
 
   public WarmUp(Path folder, Scheduler scheduler) {
@@ -62,9 +63,14 @@ public final class WarmUp implements AutoCloseable {
    * Waits until the replicas are busy, and then has the code of writes compiled, with time that the
    * node can spare. They count as cold meanwhile. A node that leads is warmed by its own work.
    */
-  public void compileOnceBusy(List<RaftGroup<?>> replicas) {
-    long before = entries(replicas);
-    scheduler.after(LOOK).thenRun(() -> look(replicas, before));
+  public synchronized void compileOnceBusy(List<RaftGroup<?>> replicas) {
+    undecided = true;
+    lookLater(replicas);
+  }
+
+  /** Returns whether the node is compiling, or has yet to see whether it needs to. */
+  public synchronized boolean underWay() {
+    return undecided || !rehearsing.isDone();
   }
 
   @Override
@@ -77,18 +83,24 @@ public final class WarmUp implements AutoCloseable {
     scheduler.await(last);
   }
 
-  private synchronized void look(List<RaftGroup<?>> replicas, long before) {
+  private void lookLater(List<RaftGroup<?>> replicas) {
+    long before = entries(replicas);
+    boolean caughtUp = replicas.stream().allMatch(replica -> replica.status().caughtUp());
+    scheduler.after(LOOK).thenRun(() -> look(replicas, entries(replicas) - before, caughtUp));
+  }
+
+  private synchronized void look(List<RaftGroup<?>> replicas, long newEntries, boolean caughtUp) {
     if (closed) {
       return;
     }
-    if (entries(replicas) - before < BUSY_ENTRIES || leadsAny(replicas)) {
-      compileOnceBusy(replicas);
-      return;
+    if (newEntries < BUSY_ENTRIES || leadsAny(replicas)) {
+      undecided &= !caughtUp;
+      lookLater(replicas);
+    } else {
+      undecided = false;
+      rehearsing = rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas));
+      replicas.forEach(replica -> replica.coldUntil(rehearsing));
     }
-    CompletableFuture<?> warm =
-        rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas));
-    replicas.forEach(replica -> replica.coldUntil(warm));
-    rehearsing = warm;
   }
 
   private void repeat(Rehearsal rehearsal, List<RaftGroup<?>> replicas) {

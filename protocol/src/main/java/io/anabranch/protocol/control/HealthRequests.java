@@ -17,7 +17,11 @@ public final class HealthRequests {
    * @param problem why it is not up yet, or null once it has caught up
    */
   public record Health(
-      long pid, String dataDir, @Nullable String problem, List<ReplicaHealth> replicas) {}
+      long pid,
+      String dataDir,
+      @Nullable String problem,
+      boolean warming,
+      List<ReplicaHealth> replicas) {}
 
   /** One Raft replica on the node. The catalog's group is shard 0. */
   public record ReplicaHealth(int shard, boolean leader) {}
