@@ -18,10 +18,11 @@ public interface Scheduler {
 
   RandomGenerator random();
 
-  /** Returns how busy the machine's processors have just been, from 0 to 1. It may block. */
-  default double processorLoad() {
-    return 0;
-  }
+  /**
+   * Returns how many processors background work could just now have added without delaying writes.
+   * It is negative on a machine that is too busy already.
+   */
+  double spareProcessors();
 
   /** Starts a loop. A task that throws has broken an invariant and stops the process. */
   Loop loop(String name);

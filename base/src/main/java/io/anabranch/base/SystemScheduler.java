@@ -1,8 +1,5 @@
 package io.anabranch.base;
 
-import com.google.common.base.Suppliers;
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,11 +17,6 @@ public final class SystemScheduler implements Scheduler {
   private static final int OFFLOAD_THREADS = 48;
 
   private static final RandomGenerator RANDOM = () -> ThreadLocalRandom.current().nextLong();
-
-  private static final Supplier<Double> PROCESSOR_LOAD =
-      Suppliers.memoizeWithExpiration(
-          () -> ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad(),
-          Duration.ofMillis(200));
 
   private final BorrowedTime borrowed = new BorrowedTime(System.nanoTime());
   private final ScheduledThreadPoolExecutor timers = singleThread("timers");
@@ -63,8 +55,8 @@ public final class SystemScheduler implements Scheduler {
   }
 
   @Override
-  public double processorLoad() {
-    return PROCESSOR_LOAD.get();
+  public double spareProcessors() {
+    return Processors.spare();
   }
 
   @Override

@@ -142,6 +142,11 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public double spareProcessors() {
+    return world.random().nextDouble(-1, 1);
+  }
+
+  @Override
   public Loop loop(String loopName) {
     return new SimulatedLoop(loopName.startsWith("raft-disk"));
   }

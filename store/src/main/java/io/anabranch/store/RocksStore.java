@@ -4,6 +4,8 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SpareRate;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
@@ -73,6 +75,18 @@ final class RocksStore implements Store, Ledger.Listener {
     });
     Folders.delete(rehearsalFolder());
     rehearseIfLarge();
+    if (!storage.tuning().repeatable()) {
+      followLoad();
+    }
+  }
+
+  /** Goes on until the database is closed. */
+  private void followLoad() {
+    Scheduler scheduler = storage.workers().scheduler();
+    rocks.ifOpen(() -> {
+      rocks.throttle().followLoad(scheduler.spareProcessors());
+      scheduler.after(SpareRate.STEP).thenRun(this::followLoad);
+    });
   }
 
   private Path rehearsalFolder() {
@@ -96,6 +110,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void written(long bytes) {
+    rocks.throttle().written(bytes);
     boolean full = unflushedBytes.addAndGet(bytes) > storage.writeBufferShare();
     boolean trimmed =
         ledger.header().log().trimmedBytes() - freedLogBytes > LOG_BYTES_WORTH_FREEING;

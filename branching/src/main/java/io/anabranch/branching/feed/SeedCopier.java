@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class SeedCopier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SeedCopier.class);
   private static final Duration NEXT_FILE = Duration.ofMillis(20);
-  private static final Duration NEIGHBOUR_STALL = Duration.ofSeconds(5);
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -50,6 +50,7 @@ public final class SeedCopier implements AutoCloseable {
   private final List<NodeId> peers;
   private final FileTransfer transfer;
   private final Transport.Registration serving;
+  private final Transport.Registration answering;
   private final Leases<String, Path> lingering;
   private volatile @Nullable Copy copy;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
@@ -70,6 +71,17 @@ public final class SeedCopier implements AutoCloseable {
         transfer.serve(
             Set.of(NodeKind.BRANCH_SHARD),
             id -> copying(id).or(() -> lingering.use(id)).map(FileTransfer::finishedFiles));
+    answering =
+        transport.serve(
+            host.shard(),
+            ChainProgress.AskProgress.class,
+            Set.of(NodeKind.BRANCH_SHARD),
+            (_, ask) ->
+                CompletableFuture.completedFuture(
+                    Optional.ofNullable(copy)
+                        .filter(current -> current.id().equals(ask.id()))
+                        .map(current -> current.progress.answer())
+                        .orElse(0L)));
   }
 
   /** Starts or stops copying, to match the replicated state. For the loop. */
@@ -94,7 +106,7 @@ public final class SeedCopier implements AutoCloseable {
   }
 
   public long bytesCopied() {
-    return copy == null ? 0 : copy.bytes;
+    return copy == null ? 0 : copy.progress.own();
   }
 
   /** Returns why no source can give the files, if that is so. */
@@ -166,6 +178,7 @@ public final class SeedCopier implements AutoCloseable {
   @Override
   public void close() {
     serving.close();
+    answering.close();
     if (copy != null) {
       copy.stopped = true;
       copy.fetch.cancel(false);
@@ -178,8 +191,7 @@ public final class SeedCopier implements AutoCloseable {
     final Store store = host.store();
     final boolean staged;
     volatile CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
-    volatile long bytes;
-    volatile long progressAtNanos = host.scheduler().nanos();
+    final ChainProgress progress = new ChainProgress(host.scheduler());
     volatile @Nullable String failure;
     volatile boolean stopped;
 
@@ -219,18 +231,23 @@ public final class SeedCopier implements AutoCloseable {
     }
 
     private void copyFromNeighbour() {
-      while (!before.isEmpty()
-          && !stopped
-          && host.scheduler().nanos() - progressAtNanos < NEIGHBOUR_STALL.toNanos()) {
+      while (!before.isEmpty() && !stopped && !progress.stalled()) {
         try {
           fetchFrom(before.subList(0, 1));
           return;
         } catch (FileTransfer.SourceGoneException _) {
+          askNeighbour();
           host.scheduler().sleep(NEXT_FILE);
         } catch (CallException _) {
           return;
         }
       }
+    }
+
+    private void askNeighbour() {
+      transport
+          .call(before.getFirst(), host.shard(), new ChainProgress.AskProgress(id()), ASK_TIMEOUT)
+          .thenAccept(progress::heard);
     }
 
     private void fetchFrom(List<NodeId> sources) {
@@ -240,9 +257,7 @@ public final class SeedCopier implements AutoCloseable {
               seed.checkpoint().manifest(),
               folder(),
               held -> {
-                if (held > bytes) {
-                  bytes = held;
-                  progressAtNanos = host.scheduler().nanos();
+                if (progress.holds(held)) {
                   failure = null;
                 }
               });

@@ -3,7 +3,6 @@ package io.anabranch.branching.production;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
-import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.log.FeedRequests;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -54,16 +52,9 @@ final class CheckpointServer implements AutoCloseable {
     Folders.delete(root);
     leases =
         new Leases<>(host, MAX_CHECKPOINTS, folder -> Checkpoints.retire(folder, host.scheduler()));
-    Scheduler scheduler = host.scheduler();
-    var pace = new LendingPace(scheduler.nanos());
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
-            .serve(
-                LogServer.READERS,
-                id -> {
-                  LockSupport.parkNanos(pace.reserve(scheduler.nanos(), scheduler.processorLoad()));
-                  return leases.use(id);
-                });
+            .lend(LogServer.READERS, leases::use);
     handlers.serve(
         FeedRequests.LeaseCheckpoint.class,
         LogServer.READERS,

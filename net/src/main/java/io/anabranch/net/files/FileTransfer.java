@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -23,12 +24,15 @@ import java.util.function.LongConsumer;
 public final class FileTransfer {
   /** Why files are served. Each purpose has its own folders and its own readers. */
   public enum Purpose {
-    SNAPSHOT(1 << 20),
-    SEED(2 << 20);
+    /** Gets more of a busy machine than a seed, since its group is short of a replica. */
+    SNAPSHOT(1 << 20, 32 << 20),
+    SEED(2 << 20, 13 << 20);
 
     private final int groupOffset;
+    private final long leastBytesPerSecond;
 
-    Purpose(int groupOffset) {
+    Purpose(int groupOffset, long leastBytesPerSecond) {
+      this.leastBytesPerSecond = leastBytesPerSecond;
       this.groupOffset = groupOffset;
     }
   }
@@ -42,29 +46,48 @@ public final class FileTransfer {
 
   private final Transport transport;
   private final Scheduler scheduler;
+  private final Purpose purpose;
   private final int group;
 
   public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
     this.transport = transport;
     this.scheduler = scheduler;
+    this.purpose = purpose;
     this.group = purpose.groupOffset + group;
   }
 
   /**
-   * Lets the given kinds of node read folders.
+   * Lets the given kinds of node read folders, at full speed.
    *
    * @param folders finds the folder of a manifest's id, which a peer chose. It is asked for every
    *     piece, on a pool thread, so it can renew a lease.
    */
   public Transport.Registration serve(
       Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
+    return transport.serve(group, Chunks.Read.class, readers, (_, read) -> answer(read, folders));
+  }
+
+  /** Like {@link #serve}, but only as fast as the machine's own writes leave room for. */
+  public Transport.Registration lend(
+      Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
+    var pace = new LendingPace(purpose.leastBytesPerSecond, scheduler.nanos());
     return transport.serve(
         group,
         Chunks.Read.class,
         readers,
-        (_, read) ->
-            scheduler.offload(() ->
-                folders.apply(read.id()).map(folder -> read(folder, read)).orElse(Chunks.GONE)));
+        (_, read) -> {
+          Duration wait =
+              pace.reserve(read.length(), scheduler.nanos(), scheduler.spareProcessors());
+          return wait.isZero()
+              ? answer(read, folders)
+              : scheduler.after(wait).thenCompose(_ -> answer(read, folders));
+        });
+  }
+
+  private CompletableFuture<Bytes> answer(
+      Chunks.Read read, Function<String, Optional<Path>> folders) {
+    return scheduler.offload(
+        () -> folders.apply(read.id()).map(folder -> read(folder, read)).orElse(Chunks.GONE));
   }
 
   /**

@@ -10,8 +10,10 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.memory.MemoryNetwork;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -82,6 +84,28 @@ class FileTransferTest {
   @Test
   void movesOnFromADeadSource() {
     fetch("a", new NodeId("dead"), SOURCE);
+    assertCopied();
+  }
+
+  @Test
+  void aBusyLenderHoldsItsPiecesBack() {
+    var busy =
+        (Scheduler)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (_, method, arguments) ->
+                    method.getName().equals("spareProcessors")
+                        ? (Object) (-1.0)
+                        : method.invoke(scheduler, arguments));
+    var lender = new NodeId("lender");
+    new FileTransfer(
+            network.join(lender, NodeKind.PRODUCTION_SHARD), busy, FileTransfer.Purpose.SEED, 0)
+        .lend(Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original));
+    long start = scheduler.nanos();
+    fetch("a", lender);
+    // 20 MiB at 13 MiB a second.
+    assertThat(Duration.ofNanos(scheduler.nanos() - start)).isGreaterThan(Duration.ofMillis(1400));
     assertCopied();
   }
 

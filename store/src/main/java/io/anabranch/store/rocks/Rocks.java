@@ -196,7 +196,7 @@ public final class Rocks implements AutoCloseable {
     run(_ -> throttle.followWrites(writtenBytesPerSecond));
   }
 
-  Throttle throttle() {
+  public Throttle throttle() {
     return throttle;
   }
 

@@ -1,24 +1,43 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.SpareRate;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.RateLimiter;
 
 /**
  * Lets compactions run as fast as the writes need, and no faster. Otherwise the few flushes of a
  * checkpoint or a build would set off, on a quiet shard, a burst that takes a processor and the
- * disk.
+ * disk. On a busy machine they get less still, and catch up when it has room.
  */
-final class Throttle {
-  private static final long UNLIMITED = 1L << 36;
+public final class Throttle {
+  /**
+   * More than a flush can write, but not much more: the limiter keeps one period's allowance when
+   * its rate is lowered, and the compaction after a flush would spend that at full speed.
+   */
+  private static final long UNLIMITED = 1L << 30;
+
   private static final long LEAST_BYTES_PER_SECOND = 16 << 20;
 
   /** Well above the times that a byte is rewritten on its way through the levels. */
   private static final double TIMES_WRITE_RATE = 40;
 
+  private static final long LEAST_WHEN_BUSY = 4 << 20;
+  private static final double TIMES_WRITE_RATE_WHEN_BUSY = 20;
+  private static final long BYTES_PER_PROCESSOR_SECOND = 32 << 20;
+  private static final double STEPS_PER_SECOND = 1e9 / (double) SpareRate.STEP.toNanos();
+
+  /** The present rate of writes is an average over about two seconds. */
+  private static final double WEIGHT_OF_A_STEP = 0.1;
+
   /** Short, so that compactions work in bursts of about a millisecond. */
   private static final long REFILL_MICROS = 8_000;
 
   private final RateLimiter limiter = new RateLimiter(UNLIMITED, REFILL_MICROS);
-  private long bytesPerSecond = UNLIMITED;
+  private final SpareRate spare = new SpareRate(BYTES_PER_PROCESSOR_SECOND);
+  private final AtomicLong writtenInStep = new AtomicLong();
+  private double presentWriteRate;
+  private long wantedPerSecond = UNLIMITED;
+  private long affordedPerSecond = UNLIMITED;
   private int flushes;
 
   /** Returns the limiter, which the caller closes. */
@@ -26,8 +45,23 @@ final class Throttle {
     return limiter;
   }
 
+  /** Counts bytes on their way to the write buffer. */
+  public void written(long bytes) {
+    writtenInStep.addAndGet(bytes);
+  }
+
+  /** Takes one {@link SpareRate#STEP}. The database must be open. */
+  public synchronized void followLoad(double spareProcessors) {
+    presentWriteRate +=
+        WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - presentWriteRate);
+    long needed = (long) (presentWriteRate * TIMES_WRITE_RATE_WHEN_BUSY);
+    affordedPerSecond = spare.adjust(spareProcessors, Math.max(LEAST_WHEN_BUSY, needed));
+    count(0);
+  }
+
+  /** Takes the rate of writes between the last two flushes. */
   synchronized void followWrites(double writtenBytesPerSecond) {
-    bytesPerSecond =
+    wantedPerSecond =
         Math.clamp(
             (long) (writtenBytesPerSecond * TIMES_WRITE_RATE), LEAST_BYTES_PER_SECOND, UNLIMITED);
     count(0);
@@ -45,6 +79,7 @@ final class Throttle {
 
   private synchronized void count(int moreFlushes) {
     flushes += moreFlushes;
-    limiter.setBytesPerSecond(flushes > 0 ? UNLIMITED : bytesPerSecond);
+    limiter.setBytesPerSecond(
+        flushes > 0 ? UNLIMITED : Math.min(wantedPerSecond, affordedPerSecond));
   }
 }

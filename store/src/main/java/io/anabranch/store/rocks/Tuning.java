@@ -101,7 +101,7 @@ public final class Tuning implements AutoCloseable {
         .setMaxLogFileSize(8 * MIB);
   }
 
-  boolean repeatable() {
+  public boolean repeatable() {
     return repeatable;
   }
 

@@ -1,0 +1,97 @@
+package io.anabranch.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.anabranch.base.SpareRate;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDB;
+
+class ThrottleTest {
+  private static final long KIB = 1 << 10;
+  private static final long MIB = 1 << 20;
+  private static final double BUSY = -0.3;
+  private static final double IDLE = 5;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Throttle throttle = new Throttle();
+
+  @AfterEach
+  void close() {
+    throttle.limiter().close();
+  }
+
+  @Test
+  void aBusyMachineCompactsSlowlyEvenAfterALoad() {
+    throttle.followWrites(20.0 * MIB);
+    assertThat(after(10, 20 * MIB, IDLE)).isEqualTo(800 * MIB);
+    assertThat(after(15, 150 * KIB, BUSY)).isEqualTo(4 * MIB);
+    assertThat(after(10, 150 * KIB, IDLE)).isEqualTo(800 * MIB);
+  }
+
+  @Test
+  void aBusyMachineCompactsSlowlyBeforeItsFirstFlush() {
+    assertThat(after(1, 150 * KIB, BUSY)).isEqualTo(4 * MIB);
+  }
+
+  @Test
+  void compactionsKeepUpWithHeavyWritesOnABusyMachine() {
+    throttle.followWrites(150.0 * KIB);
+    after(5, 150 * KIB, BUSY);
+    throttle.followWrites(20.0 * MIB);
+    assertThat(after(5, 20 * MIB, BUSY)).isGreaterThan(300 * MIB);
+  }
+
+  @Test
+  void aQuietShardDoesNotBurstOnAnIdleMachine() {
+    throttle.followWrites(150.0 * KIB);
+    assertThat(after(10, 150 * KIB, IDLE)).isEqualTo(16 * MIB);
+  }
+
+  @Test
+  void aFlushThatSomebodyAwaitsIsNeverSlowed() {
+    throttle.lifted(() -> assertThat(after(1, 0, BUSY)).isGreaterThan(1000 * MIB));
+    assertThat(throttle.limiter().getBytesPerSecond()).isEqualTo(4 * MIB);
+  }
+
+  @Test
+  void aFlushAtFullSpeedLeavesLittleCreditForWhatFollows(@TempDir Path folder) {
+    try (var tuning = new Tuning(8 * MIB, 64 * MIB, false);
+        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
+      write(rocks, 1);
+      rocks.families().flush();
+      rocks.throttle().followLoad(BUSY);
+      write(rocks, 16);
+      long start = System.nanoTime();
+      rocks.families().flushGently();
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(1));
+    }
+  }
+
+  private static void write(Rocks rocks, int mebibytes) {
+    var random = new SplittableRandom(mebibytes);
+    for (int i = 0; i < mebibytes * 64; i++) {
+      byte[] key = Ints.toByteArray(i);
+      var value = new byte[16 << 10];
+      random.nextBytes(value);
+      rocks.run(db -> db.put(rocks.unlogged(), key, value));
+    }
+  }
+
+  private long after(int seconds, long writtenPerSecond, double spareProcessors) {
+    long steps = Duration.ofSeconds(1).dividedBy(SpareRate.STEP);
+    for (int step = 0; step < seconds * steps; step++) {
+      throttle.written(writtenPerSecond / steps);
+      throttle.followLoad(spareProcessors);
+    }
+    return throttle.limiter().getBytesPerSecond();
+  }
+}
