@@ -176,6 +176,11 @@ final class Cluster implements AutoCloseable {
     return status(machine).get("up").asBoolean();
   }
 
+  /** The shards take their preferred leaders from the replicas in turn. */
+  boolean isPreferredLeader(Machine machine) {
+    return replicas(machine.side()).indexOf(machine) < shards();
+  }
+
   boolean leads(Machine machine) {
     return !led(status(machine)).isEmpty();
   }

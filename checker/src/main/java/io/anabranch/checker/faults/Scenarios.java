@@ -23,7 +23,7 @@ public final class Scenarios {
   private static final String SEED_FILES = "**/role/**.sst";
   private static final int LEADER_RETURN_MILLIS = 10_000;
 
-  /** A node warms up before it leads. One that is no shard's first choice never leads again. */
+  /** A node warms up before it leads. */
   private static final int LATEST_RETURN_MILLIS = 120_000;
 
   private final List<Scenario> all = new ArrayList<>();
@@ -282,6 +282,9 @@ public final class Scenarios {
     stage.cluster().recover();
     long back = Span.now();
     Patience.sleep(LEADER_RETURN_MILLIS);
+    if (!stage.cluster().isPreferredLeader(machine)) {
+      return;
+    }
     Patience.until(
         "the return of " + machine,
         () -> stage.cluster().leads(machine) || Span.since(back).millis() > LATEST_RETURN_MILLIS);
