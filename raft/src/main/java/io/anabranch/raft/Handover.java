@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * flight finish.
  */
 final class Handover {
+  /** A log may end in entries that only open a term, and that nobody applies. */
+  private static final int NEAR_THE_END = 16;
+
   private final Replica replica;
   private final Leadership leadership;
   private final List<Pipeline> pipelines;
@@ -144,15 +147,18 @@ final class Handover {
 
   /**
    * A peer that is not stalled may just not have reached the command that stalls this leader. One
-   * that is less fit, such as a predecessor with a full disk, would only hand over again.
+   * that is less fit, such as a predecessor with a full disk, would only hand over again. So would
+   * one that is replaying the same backlog, and is only a little further.
    */
   private boolean doesBetter(Pipeline peer) {
     Fitness own = replica.fitness();
-    return own.compareTo(Fitness.STALLED) > 0
-        ? peer.fitness().compareTo(own) < 0
-        : applies(peer.fitness())
-            && peer.fitness().compareTo(own) <= 0
-            && peer.applied() > replica.applier.appliedIndex();
+    if (own.compareTo(Fitness.STALLED) > 0) {
+      return peer.fitness().compareTo(own) < 0;
+    }
+    return applies(peer.fitness())
+        && peer.fitness().compareTo(own) <= 0
+        && peer.applied() > replica.applier.appliedIndex()
+        && (own == Fitness.STALLED || peer.applied() >= replica.log.last().index() - NEAR_THE_END);
   }
 
   private static boolean applies(Fitness fitness) {

@@ -47,6 +47,7 @@ class RaftGroupTest {
     volatile State state = new State(0, List.of());
     volatile long leading;
     volatile boolean stalled;
+    volatile Duration applyTime = Duration.ZERO;
     volatile boolean shortOfDisk;
     volatile boolean installed;
     RaftGroup<Integer> group;
@@ -80,6 +81,7 @@ class RaftGroupTest {
       if (stalled) {
         return List.of();
       }
+      scheduler.sleep(applyTime);
       var results = commands.stream().map(command -> command.data().length()).toList();
       state =
           new State(
@@ -352,6 +354,29 @@ class RaftGroupTest {
     assertThat(leader()).isNotSameAs(preferred);
     warming.complete(null);
     until(() -> preferred.leading > 0);
+  }
+
+  @Test
+  void replayingLeaderHandsOverOnlyToAPeerThatHasFinished() {
+    start(3, new NodeId("n0"));
+    Member slow = members.getFirst();
+    IntStream.range(0, 150).forEach(_ -> write(100));
+    until(() -> members.stream().allMatch(member -> member.state.lengths().size() == 150));
+    members.forEach(member -> network.leave(member.config.self()));
+    for (Member member : members) {
+      member.crash();
+      until(() -> member.leading == 0);
+      member.state = new Member.State(0, List.of());
+      member.applyTime = Duration.ofMillis(member == slow ? 200 : 80);
+    }
+    members.forEach(Member::open);
+    until(() -> members.stream().anyMatch(member -> member.group.status().leader() != null));
+    long term =
+        members.stream().mapToLong(member -> member.group.status().term()).max().orElseThrow();
+    until(() ->
+        slow.group.status().term() > term
+            || members.stream().anyMatch(member -> member.leading > 0));
+    assertThat(members).anyMatch(member -> member.state.lengths().size() > 130);
   }
 
   @Test

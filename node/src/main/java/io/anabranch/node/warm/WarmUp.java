@@ -31,6 +31,9 @@ public final class WarmUp implements AutoCloseable {
   /** The JVM optimizes a method after so many calls. */
   private static final int FEWEST_ROUNDS = 5_000;
 
+  /** Leading so many does what a rehearsal would. */
+  private static final int ENTRIES_THAT_WARM = 30_000;
+
   private static final Duration LONGEST = Duration.ofMinutes(3);
   private static final Duration QUIET_FOR = Duration.ofSeconds(2);
 
@@ -41,6 +44,7 @@ public final class WarmUp implements AutoCloseable {
   private final Scheduler scheduler;
   private CompletableFuture<?> rehearsing = CompletableFuture.completedFuture(null);
   private boolean undecided;
+  private long entriesLed;
   private volatile boolean closed;
 
   public WarmUp(Path folder, Scheduler scheduler) {
@@ -93,9 +97,13 @@ public final class WarmUp implements AutoCloseable {
     if (closed) {
       return;
     }
-    if (newEntries < BUSY_ENTRIES || leadsAny(replicas)) {
+    boolean busy = newEntries >= BUSY_ENTRIES;
+    if (!busy || leadsAny(replicas)) {
       undecided &= !caughtUp;
-      lookLater(replicas);
+      entriesLed += busy ? newEntries : 0;
+      if (undecided || entriesLed < ENTRIES_THAT_WARM) {
+        lookLater(replicas);
+      }
     } else {
       undecided = false;
       rehearsing = rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas));

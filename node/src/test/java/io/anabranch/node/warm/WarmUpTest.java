@@ -56,12 +56,14 @@ class WarmUpTest {
   }
 
   @Test
-  void busyLeaderRehearsesNothing() throws InterruptedException {
+  void nodeThatHasLedMuchRehearsesNothing() throws InterruptedException {
     role = Role.LEADER;
-    entriesPerLook = 1000;
+    entriesPerLook = 100_000;
     try (var warmUp = new WarmUp(folder.resolve("stage"), scheduler)) {
       warmUp.compileOnceBusy(List.of(replica));
       awaitEnd(warmUp);
+      role = Role.FOLLOWER;
+      Thread.sleep(Duration.ofSeconds(2));
       assertThat(coldUntil).isNotDone();
     }
   }
