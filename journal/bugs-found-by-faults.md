@@ -32,6 +32,9 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | Rows stayed locked for 5.3 s with no client holding them | A gateway's isolation ended | A rollback was tried for 1 s and given up. The simulation reproduced this; that it caused this stall is inferred. | [Rollbacks are repeated, and a leader asks the gateway about an idle transaction](orphaned-locks.md) |
 | A write took 8 s | Loss of a leader, just after power loss on everything | The saved transactions of a dead gateway got a fresh 5 s at each new leader | The same question ends them in about 0.3 s |
 | Writes waited for 1.3 s | Connections to a leader were blocked | Its heartbeats still went out, so it was replaced only after it resigned | [It falls silent after 250 ms](short-outages.md) |
+| The lead moved 3 times in 0.6 s | Full disk on a leader | A successor that was slow to commit its first entry handed back to its full predecessor | [A leader does not escape to a peer that is less fit](damaged-lenders.md) |
+| The same, on three shards | Power loss on all of production | A leader that was still replaying its log handed over to any peer a few entries further on | It hands over only to one that has finished |
+| Writes took up to 1,124 ms, 10 s after a restart | Any that restarts a preferred leader, at peak load | It took its shards back with cold code, and the compiler filled its four cores | [It warms up first](jvm-pauses-and-cold-starts.md) |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
