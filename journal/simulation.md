@@ -15,6 +15,21 @@ a second, and cannot repeat one that failed.
 
 A Raft seed costs about 25 ms of processor time. A cluster seed costs about 3.5 s, spread thinly over planning, encoding and RocksDB.
 
+## A dozen busy cores of 32
+
+2,048 cluster seeds took 14 minutes in one JVM. Samples of 16 worker threads' states showed two limits, one behind the other:
+
+| | workers that wait for a flush or a lock | for the process's memory map |
+| --- | --- | --- |
+| One JVM | 6.2 of 16, behind RocksDB's one flush thread | 1.4 |
+| With 16 flush threads | 2.9 of 16 | 3.8 |
+| A JVM for every four workers | 0.5 of 4 | under 0.1 |
+
+That is why more flush threads alone had not helped. Both limits are per process, so the seeds now go to several JVMs. On 16 cores
+that other work shared, 384 seeds took 154 s in four JVMs and 203 s in one, one run each. Each JVM compiles for itself, which weighs
+less in a longer run. We first set each one's `ActiveProcessorCount`, and the fingerprint changed: the shard's scan queue
+reads that count, so a failed seed might not have replayed.
+
 ## What broke replay
 
 The first cluster runs did not repeat. Comparing two traces led to RocksDB both times: a background compaction changed how many

@@ -85,13 +85,16 @@ final class Forks {
         List.of(
             "-ea",
             "-Xmx2g",
-            "-XX:ActiveProcessorCount=" + threads,
+            // Not ActiveProcessorCount: the product reads it, so a seed would replay differently.
+            "-XX:ParallelGCThreads=" + threads,
+            "-XX:CICompilerCount=3",
             "-Djava.io.tmpdir=" + folder,
             "-cp",
             System.getProperty("java.class.path"),
             Forks.class.getName(),
             scenario.getName(),
-            folder.toString()));
+            folder.toString(),
+            Integer.toString(threads)));
     Path log = folder.resolve("log");
     return new Fork(
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start(),
@@ -127,7 +130,10 @@ final class Forks {
     }
   }
 
-  /** Runs in a fork. Takes the scenario's class, and the folder of its seeds and results. */
+  /**
+   * Runs in a fork. Takes the scenario's class, the folder of its seeds and results, and its
+   * threads.
+   */
   public static void main(String[] arguments) throws IOException, ClassNotFoundException {
     ProcessHandle.current()
         .parent()
@@ -135,7 +141,8 @@ final class Forks {
     Path folder = Path.of(arguments[1]);
     List<Long> seeds =
         Files.readAllLines(folder.resolve("seeds")).stream().map(Long::valueOf).toList();
-    Results results = Seeds.play(seeds, create(Class.forName(arguments[0])));
+    Results results =
+        Seeds.play(seeds, create(Class.forName(arguments[0])), Integer.parseInt(arguments[2]));
     Files.write(folder.resolve("results"), Wire.encode(Results.class, results).array());
   }
 }

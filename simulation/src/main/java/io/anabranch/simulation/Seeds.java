@@ -38,7 +38,11 @@ public final class Seeds {
 
   /** Fails if any seed does, or if the seeds together never reached one of the given counts. */
   public static void run(int defaultSeeds, Consumer<World> scenario, String... mustReach) {
-    judge(defaultSeeds, scenario, seeds -> play(seeds, scenario), mustReach);
+    judge(
+        defaultSeeds,
+        scenario,
+        seeds -> play(seeds, scenario, Runtime.getRuntime().availableProcessors()),
+        mustReach);
   }
 
   /** Like {@link #run}, in {@link Forks several JVMs}, for a scenario that uses RocksDB. */
@@ -65,10 +69,10 @@ public final class Seeds {
     results.require(seeds, mustReach);
   }
 
-  /** Plays the seeds on every processor of this JVM, until enough have failed. */
-  static Results play(List<Long> seeds, Consumer<World> scenario) {
+  /** Plays the seeds in this JVM, until enough have failed. */
+  static Results play(List<Long> seeds, Consumer<World> scenario, int threads) {
     var total = new AtomicReference<>(Results.NONE);
-    try (var pool = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+    try (var pool = Executors.newFixedThreadPool(threads)) {
       for (long seed : seeds) {
         pool.execute(() -> {
           if (!Objects.requireNonNull(total.get()).hasEnoughFailures()) {
