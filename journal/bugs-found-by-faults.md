@@ -35,6 +35,8 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | The lead moved 3 times in 0.6 s | Full disk on a leader | A successor that was slow to commit its first entry handed back to its full predecessor | [A leader does not escape to a peer that is less fit](damaged-lenders.md) |
 | The same, on three shards | Power loss on all of production | A leader that was still replaying its log handed over to any peer a few entries further on | It hands over only to one that has finished |
 | Writes took up to 1,124 ms, 10 s after a restart | Any that restarts a preferred leader, at peak load | It took its shards back with cold code, and the compiler filled its four cores | [It warms up first](jvm-pauses-and-cold-starts.md) |
+| A replica stayed down for 4 minutes after its disk had room again | Full disk during a flush | RocksDB refuses writes after a failed flush, and did not resume | [The store is reopened at its last flush](damaged-lenders.md#a-store-that-never-resumed) |
+| A dropped table left a file behind | None: a check for leftovers | The sweep's flush set off a compaction of the table that it then dropped, and RocksDB lost track of the output | A sweep that dropped something has RocksDB search its folder |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600

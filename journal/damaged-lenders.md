@@ -36,3 +36,15 @@ One run showed three changes of leader in 0.6 s around a full disk. Its logs wer
 | Equal disks fill together, but each is looked at every 500 ms, so the lead passes to peers that do not know yet | from reading | A replica looks at its disk when a peer says that it is short |
 
 The first gives exactly three changes.
+
+## A store that never resumed
+
+After a flush met a full disk, RocksDB refused every write with the same error, 4 minutes after the room was back. It is meant to
+resume by itself, and we did not find out why it did not. Its Java interface has no call for it.
+
+| option | against it |
+| --- | --- |
+| Fetch a snapshot | Copies the whole shard, and needs a sound peer, where equal disks fill together |
+| End the process | Stops the node's other shards, needs a supervisor, and several restarts at once wait at the gate |
+| Close the store and open it again | If the opening fails, the shard is left with no store at all |
+| Link its last flush into a new folder, install that like a snapshot, and replay the log (chosen) | Builds start over |

@@ -36,7 +36,8 @@ final class Inspection {
     Path folder =
         SnapshotLender.outgoing(replica.config)
             .resolve(Long.toHexString(replica.scheduler.random().nextLong()));
-    checkpointing = replica.scheduler.offload(() -> replica.snapshots.checkpoint(folder));
+    checkpointing =
+        replica.scheduler.offload(() -> machine.checkpoint(replica.snapshots.prepare(folder)));
     checkpointing
         .thenCompose(_ -> verify(folder))
         .whenCompleteAsync(

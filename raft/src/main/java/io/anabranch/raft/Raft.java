@@ -179,6 +179,11 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
+  public void rewind(String reason) {
+    strand.execute(() -> replica.rewind.request(reason));
+  }
+
+  @Override
   public void inspect() {
     strand.execute(replica.inspection::start);
   }

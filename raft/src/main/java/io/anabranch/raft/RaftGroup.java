@@ -39,6 +39,12 @@ public interface RaftGroup<R> extends AutoCloseable {
   void refetch(String reason);
 
   /**
+   * Installs what the state machine {@linkplain StateMachine#salvage salvages}, and applies the log
+   * from there, as a restart would. It needs no peer. A leader resigns.
+   */
+  void rewind(String reason);
+
+  /**
    * Starts to check this replica's files, because a copy of them was damaged. If they are too, its
    * status says so, it hands over to a sound peer, and it fetches a snapshot once one is on offer.
    */

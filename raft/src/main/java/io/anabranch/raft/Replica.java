@@ -48,6 +48,7 @@ final class Replica {
   final Applier<?> applier;
   final SnapshotLender snapshots;
   final Inspection inspection;
+  final Rewind rewind;
   final Admission admission;
   private final StateMachine<?> machine;
   private final SnapshotFetcher fetcher;
@@ -96,6 +97,7 @@ final class Replica {
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
     inspection = new Inspection(this, machine);
+    rewind = new Rewind(this, machine);
     fetcher = new SnapshotFetcher(this, files);
     compaction = new Compaction(this, machine);
   }
@@ -290,7 +292,7 @@ final class Replica {
     }
   }
 
-  private void resign() {
+  void resign() {
     Leadership ending = leadership;
     if (ending != null) {
       LOG.info("{} no longer leads group {}", config.self(), config.group());
@@ -337,7 +339,12 @@ final class Replica {
     }
     admission.tick();
     snapshots.tick();
-    fetcher.tick(liveLeader());
+    if (!fetcher.running()) {
+      rewind.tick();
+    }
+    if (!rewind.running()) {
+      fetcher.tick(liveLeader());
+    }
     if (++ticks % Ticks.SECOND == 0 && !applier.needsSnapshot()) {
       compaction.run(
           Math.min(
@@ -381,11 +388,13 @@ final class Replica {
         "Group {} went on without commands that this replica applied; its state will be replaced",
         config.group());
     log.save(log.ballot().withDiverged(true));
+    rewind.cancel();
     applier.discard();
   }
 
   void refetch(String reason) {
     LOG.warn("Group {} gives up this replica's state: {}", config.group(), reason);
+    rewind.cancel();
     applier.discard();
     resign();
   }
@@ -396,6 +405,7 @@ final class Replica {
 
   void installed(Position position) {
     inspection.installed();
+    rewind.cancel();
     if (!log.terms().contains(position)) {
       log.startAfter(position);
     }
@@ -476,7 +486,8 @@ final class Replica {
     following = null;
     applier.discard();
     successorSettled();
-    return CompletableFuture.allOf(admission.leave(holder), fetcher.close(), quiet());
+    return CompletableFuture.allOf(
+        admission.leave(holder), fetcher.close(), rewind.close(), quiet());
   }
 
   /** Completes when no flush or checkpoint is touching the state machine. */

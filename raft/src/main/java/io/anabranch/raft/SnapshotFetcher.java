@@ -46,6 +46,10 @@ final class SnapshotFetcher {
     folder = replica.config.folder().resolve("incoming");
   }
 
+  boolean running() {
+    return running;
+  }
+
   void tick(@Nullable NodeId leader) {
     if (checkingFrom != null
         && ++checkingTicks % (Ticks.SNAPSHOT_LEASE / RENEWALS_PER_LEASE) == 0) {

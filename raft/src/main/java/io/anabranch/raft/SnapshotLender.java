@@ -100,7 +100,9 @@ final class SnapshotLender {
     replica
         .scheduler
         .offload(() ->
-            new Checkpoint(checkpoint(folder(lease)), FileManifest.of(lease.id, folder(lease))))
+            new Checkpoint(
+                machine.checkpoint(prepare(folder(lease))),
+                FileManifest.of(lease.id, folder(lease))))
         .whenCompleteAsync(
             (checkpoint, failure) -> {
               if (failure == null
@@ -123,14 +125,14 @@ final class SnapshotLender {
     return lease.offer;
   }
 
-  /** Takes a checkpoint into a folder under {@link #outgoing}, and returns its index. Blocks. */
-  long checkpoint(Path folder) {
+  /** Makes way for a checkpoint in a folder under {@link #outgoing}, and returns that. Blocks. */
+  Path prepare(Path folder) {
     try {
       DurableFiles.createFolder(outgoing(replica.config));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return machine.checkpoint(folder);
+    return folder;
   }
 
   private boolean isUseful(Position position, Borrow request) {

@@ -69,6 +69,14 @@ public interface StateMachine<R> {
   long checkpoint(Path folder);
 
   /**
+   * Like {@link #checkpoint}, but of the state that a crash would leave, for {@link
+   * RaftGroup#rewind}.
+   */
+  default long salvage(Path folder) {
+    return checkpoint(folder);
+  }
+
+  /**
    * Reads the whole of any replica's checkpoint, and changes nothing. Runs off the loop, may block,
    * and may outlast the group. A machine that writes each checkpoint from memory, and checks it at
    * the install, has nothing to do.
@@ -78,9 +86,9 @@ public interface StateMachine<R> {
   default void verify(Path checkpoint) {}
 
   /**
-   * Replaces the state, atomically and durably, with another replica's checkpoint. The folder is
-   * synced, lies under the group's own, and may be moved away. Nothing is applied until the future
-   * completes, and an earlier stall is forgotten.
+   * Replaces the state, atomically and durably, with a checkpoint. The folder is synced, lies under
+   * the group's own, and may be moved away. Nothing is applied until the future completes, and an
+   * earlier stall is forgotten.
    */
   CompletableFuture<Void> install(Path folder);
 }

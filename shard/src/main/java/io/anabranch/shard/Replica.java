@@ -108,6 +108,9 @@ final class Replica implements ShardHost, LocalShard {
     if (disks.isShort()) {
       peers.forEach(peer -> transport.send(peer, shard(), new PeerRequests.ShortOfDisk()));
     }
+    if (raft != null && disks.isAboveFloor() && store.wedged()) {
+      raft.rewind("its store stopped when the disk failed");
+    }
     loop.schedule(DISK_WATCH_INTERVAL, this::watchDisk);
   }
 

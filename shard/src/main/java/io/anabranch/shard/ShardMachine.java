@@ -171,6 +171,11 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public long salvage(Path folder) {
+    return replica.store().salvage(folder);
+  }
+
+  @Override
   public void verify(Path checkpoint) {
     try {
       Storage.verify(checkpoint);

@@ -258,6 +258,21 @@ final class RocksStore implements Store, Ledger.Listener {
   public long checkpoint(Path target) {
     paceCompaction();
     rocks.checkpoint(target);
+    return indexOf(target);
+  }
+
+  @Override
+  public boolean wedged() {
+    return rocks.wedged();
+  }
+
+  @Override
+  public long salvage(Path target) {
+    rocks.salvage(target);
+    return indexOf(target);
+  }
+
+  private long indexOf(Path target) {
     return Header.decode(Rocks.peek(target, storage.tuning(), Space.HEADER, Bytes.EMPTY))
         .appliedIndex();
   }

@@ -51,6 +51,12 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Links a consistent copy into a new folder and returns its applied index. Blocks. */
   long checkpoint(Path folder);
 
+  /** Returns whether a failed write to the disk has stopped the store until it is replaced. */
+  boolean wedged();
+
+  /** Like {@link #checkpoint}, but of only what is durable, so it works when wedged. Blocks. */
+  long salvage(Path folder);
+
   /**
    * Like {@link #checkpoint}, but only for {@link #openDonor}: the change log and unfinished trees
    * are left out. Returns those of the meta keys that the copy has, with their values. Blocks.

@@ -33,6 +33,9 @@ final class Sweeper {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
+  /** A compaction of a dropped family ends at its next row. Others are not worth waiting for. */
+  private static final int COMPACTION_POLLS = 10;
+
   private final Rocks rocks;
   private final Ledger ledger;
   private final Builder builder;
@@ -117,8 +120,19 @@ final class Sweeper {
           .filter(family -> family != Space.LOG_FAMILY)
           .forEach(family -> sweepFamily(census, family));
     });
+    if (!rocks.families().settled().containsAll(census.families())) {
+      deleteOrphans();
+    }
     workers.runChore(rocks::paceDeletion);
     return true;
+  }
+
+  /** The sweep's own flush may have set off a compaction of a family that it then dropped. */
+  private void deleteOrphans() {
+    for (int poll = 0; poll < COMPACTION_POLLS && rocks.compacting(); poll++) {
+      workers.scheduler().sleep(POLL);
+    }
+    workers.runChore(rocks::deleteOrphans);
   }
 
   private void deleteFolders(Census census) {

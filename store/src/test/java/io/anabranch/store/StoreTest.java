@@ -220,6 +220,42 @@ class StoreTest {
   }
 
   @Test
+  void droppingATreeDeletesTheFilesThatRocksDbLostTrackOf() {
+    load(40_000);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    replica.await(Set.of(SHADOW));
+    long full = bytes(replica.folder);
+    // What a drop in mid-compaction leaves: a table with a spent number, which no manifest lists.
+    Path orphan = replica.folder.resolve("000001.sst");
+    Failures.run(() -> Files.copy(tables(replica.folder).getFirst(), orphan));
+    replica.reshape(Map.of());
+    Replica.until(() -> !Files.exists(orphan) && bytes(replica.folder) < full / 20);
+  }
+
+  @Test
+  void whatIsDurableIsSalvagedFromAWedgedStore() {
+    load(3000);
+    replica.store.flush();
+    long durable = replica.store.durableIndex();
+    replica.apply(batch -> batch.putMeta(Bytes.EMPTY, Bytes.EMPTY));
+    assertThat(replica.store.wedged()).isFalse();
+    for (int number = 0; number < 200; number++) {
+      // No table can be written where a folder has its name.
+      replica.folder.resolve("%06d.sst/taken".formatted(number)).toFile().mkdirs();
+    }
+    assertThatThrownBy(replica.store::flush).isInstanceOf(StoreException.class);
+    assertThat(replica.store.wedged()).isTrue();
+
+    assertThat(replica.store.salvage(folder.resolve("salvaged"))).isEqualTo(durable);
+    try (Replica salvaged = new Replica(folder.resolve("salvaged"))) {
+      assertThat(salvaged.store.wedged()).isFalse();
+      assertThat(salvaged.<Long>ask(s -> s.tree(ROOT, null).count())).isEqualTo(3000);
+      salvaged.reshape(ALL);
+      checkAll(salvaged);
+    }
+  }
+
+  @Test
   void aCrashRepeatsOnlyUnfinishedRanges() throws Exception {
     load(3000);
     Semaphore reached = new Semaphore(0);

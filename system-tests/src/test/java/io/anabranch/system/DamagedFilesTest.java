@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A production replica has bad blocks that nothing has read, and is asked to lend its files. */
+/** Production replicas have bad blocks that nothing has read, or cannot write their files. */
 class DamagedFilesTest {
   private static final String DAMAGE = "a run of wrong bytes";
+  private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int)";
+  private static final String ROWS = "INSERT INTO t SELECT i, i FROM generate_series(1, 100000) i";
   private static final String SUM = "SELECT count(*), sum(n) FROM t";
   private static final String WHOLE = "100000|5000050000";
   private static final long LARGE_FILE_BYTES = 256 << 10;
@@ -79,13 +81,40 @@ class DamagedFilesTest {
     }
   }
 
+  @Test
+  void replicasThatAllFailedToWriteAFileRecoverWithoutARestart() throws Exception {
+    try (var cluster = TestCluster.start(1, 3)) {
+      cluster.execute(PRODUCTION, TABLE, ROWS);
+      cluster.ok("branch", "create", "b");
+      cluster.execute("b", "CREATE INDEX ON t (n)");
+      cluster.ok("merge", "request", "b");
+      cluster.ok("merge", "approve", "b");
+      NodeStatus leader = cluster.leader("production", 0);
+      List<Path> stores =
+          Stream.concat(Stream.of(leader), followers(cluster, leader).stream())
+              .map(node -> node.dataDir().resolve("shard-0/store-1"))
+              .toList();
+      for (Path store : stores) {
+        for (int number = 0; number < 200; number++) {
+          // No table can be written where a folder has its name.
+          store.resolve("%06d.sst/taken".formatted(number)).toFile().mkdirs();
+        }
+      }
+      // A build starts with a flush. The merge fails, unless a replica recovers in time.
+      cluster.run("merge", "apply", "b");
+      await("new stores")
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> stores.stream().noneMatch(Files::exists));
+
+      cluster.execute(PRODUCTION, "UPDATE t SET n = 1 WHERE id = 1");
+      assertThat(cluster.query(PRODUCTION, SUM)).containsExactly(WHOLE);
+    }
+  }
+
   /** Ballast pushes the first entries out of the Raft log. A restart puts every row in a file. */
   private static void load(TestCluster cluster, int ballastMegabytes) throws SQLException {
     cluster.execute(
-        PRODUCTION,
-        "CREATE TABLE t (id int PRIMARY KEY, n int)",
-        "CREATE TABLE later (id bigint PRIMARY KEY, memo text)",
-        "INSERT INTO t SELECT i, i FROM generate_series(1, 100000) i");
+        PRODUCTION, TABLE, "CREATE TABLE later (id bigint PRIMARY KEY, memo text)", ROWS);
     for (int id = 0; id < ballastMegabytes; id++) {
       cluster.execute(PRODUCTION, "INSERT INTO later VALUES (" + id + ", repeat('x', 1000000))");
     }

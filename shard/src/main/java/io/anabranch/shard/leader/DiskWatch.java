@@ -58,6 +58,11 @@ public final class DiskWatch {
     return freeBytes < RESERVE_BYTES;
   }
 
+  /** Returns whether there is room to write anything. */
+  public boolean isAboveFloor() {
+    return freeBytes >= FLOOR_BYTES;
+  }
+
   /** Returns whether there is room for a commit. One that only deletes may use the reserve. */
   boolean admits(long bytes, boolean onlyDeletes) {
     return freeBytes - AMPLIFICATION * bytes >= FLOOR_BYTES && groupAdmits(onlyDeletes);

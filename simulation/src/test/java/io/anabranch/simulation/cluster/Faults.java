@@ -158,13 +158,18 @@ final class Faults {
   }
 
   private void upset(Machine victim) {
-    switch (world.random().nextInt(4)) {
+    switch (world.random().nextInt(5)) {
       case 0 ->
           targets.stream()
               .filter(machine -> machine.kind == victim.kind)
               .forEach(machine -> machine.process().crash());
       case 1 -> victim.disks().forEach(disk -> disk.fillFor(length()));
       case 2 -> victim.disks().forEach(SimulatedDisk::crashWhileSyncing);
+      case 3 -> {
+        if (victim.kind != NodeKind.CATALOG) {
+          victim.groups().forEach(group -> group.rewind("a fault"));
+        }
+      }
       default -> {
         SimulatedProcess slowed = victim.process();
         slowed.stallWithChance(0.05);

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 /** A state machine for one life of a member, which also plays the member's clients. */
 final class HashMachine implements StateMachine<Long> {
   private static final String BAD_BLOCK = "bad-block";
+  private static final String SALVAGED = "salvaged";
 
   private final World world;
   private final History history;
@@ -40,6 +41,7 @@ final class HashMachine implements StateMachine<Long> {
   private long term;
   private long failedTerm;
   private boolean stalled;
+  private boolean wedged;
 
   HashMachine(World world, History history, Member member, SimulatedProcess process) {
     this.world = world;
@@ -135,7 +137,7 @@ final class HashMachine implements StateMachine<Long> {
   public List<Long> apply(List<Command> commands) {
     var results = new ArrayList<Long>();
     for (Command command : commands) {
-      if (stalled && world.chance(0.8)) {
+      if (wedged || (stalled && world.chance(0.8))) {
         break;
       }
       state =
@@ -189,6 +191,32 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
+  public long salvage(Path folder) {
+    try {
+      Files.write(
+          Files.createDirectory(folder).resolve("state"),
+          Wire.encode(State.class, member.durable).array());
+      Files.createFile(folder.resolve(SALVAGED));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return member.durable.applied();
+  }
+
+  /** Applies nothing until its state is replaced, like a store after a failed write. */
+  void wedge() {
+    wedged = true;
+    askForRewind();
+  }
+
+  private void askForRewind() {
+    if (wedged) {
+      group.rewind("a fault");
+      loop.schedule(Duration.ofMillis(500), this::askForRewind);
+    }
+  }
+
+  @Override
   public void verify(Path checkpoint) {
     if (Files.exists(checkpoint.resolve(BAD_BLOCK))) {
       world.count("damaged checkpoint");
@@ -205,18 +233,20 @@ final class HashMachine implements StateMachine<Long> {
   public CompletableFuture<Void> install(Path folder) {
     return process.offload(() -> {
       try {
-        world.count("snapshot");
+        boolean rewinds = Files.exists(folder.resolve(SALVAGED));
+        world.count(rewinds ? "rewind" : "snapshot");
         State installed =
             Wire.decode(State.class, Bytes.wrap(Files.readAllBytes(folder.resolve("state"))));
         world.check(
-            installed.count() >= state.count(),
+            rewinds || installed.count() >= state.count(),
             "a snapshot is at least as new as the state",
             installed,
             state);
         world.check(!Files.exists(folder.resolve(BAD_BLOCK)), "damage does not spread", member.id);
         member.damage = Member.Damage.NONE;
         state = installed;
-        member.needsInstall = false;
+        member.needsInstall &= rewinds;
+        wedged = false;
         flush();
         return null;
       } catch (IOException e) {

@@ -20,6 +20,7 @@ class RaftSimulationTest {
         10_000,
         world -> world.run(Duration.ofMinutes(5), new Scenario(world)::play),
         "snapshot",
+        "rewind",
         "old disk",
         "empty disk",
         "damaged disk",
@@ -81,6 +82,11 @@ class RaftSimulationTest {
           member -> member.disk.fillFor(length()),
           member -> member.process.pause(length()),
           member -> member.machine.stall(length()),
+          member -> member.machine.wedge(),
+          _ ->
+              members.stream()
+                  .filter(member -> member.process.alive())
+                  .forEach(member -> member.machine.wedge()),
           member -> member.machine.group().handOver(),
           member -> isolate(member, length()),
           member -> network.cut((from, _) -> from.equals(member.id), length()),

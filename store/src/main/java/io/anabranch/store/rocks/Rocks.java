@@ -3,6 +3,7 @@ package io.anabranch.store.rocks;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,6 +190,47 @@ public final class Rocks implements AutoCloseable {
   /** Reconsiders how fast unused files are deleted. Blocks. */
   public void paceDeletion() {
     run(_ -> trash.adjustPace());
+  }
+
+  public boolean compacting() {
+    return call(db -> db.getLongProperty("rocksdb.num-running-compactions") > 0);
+  }
+
+  /**
+   * Deletes the files that RocksDB has lost track of, such as the output of a compaction whose
+   * family was dropped under it. Blocks.
+   */
+  public void deleteOrphans() {
+    run(db -> {
+      // Allowing deletions again is the only call that makes it search its folder.
+      db.disableFileDeletions();
+      db.enableFileDeletions();
+    });
+  }
+
+  /**
+   * Returns whether a write to the disk has failed. RocksDB then refuses all writes, or stops
+   * compacting, and may never resume. Damage does not count, since a reopening would meet it again.
+   */
+  public boolean wedged() {
+    try {
+      new Writes(this).commit();
+    } catch (StoreException e) {
+      return !StoreException.isDamage(e);
+    }
+    return call(db -> db.getLongProperty("rocksdb.background-errors") > 0);
+  }
+
+  /** Links what a crash would leave into a folder that does not exist yet. Blocks. */
+  public void salvage(Path target) {
+    run(db -> {
+      db.disableFileDeletions();
+      try {
+        CrashImage.link(Path.of(db.getName()), db.getLiveFiles(false), target);
+      } finally {
+        db.enableFileDeletions();
+      }
+    });
   }
 
   /** Sets the speed of compactions from the recent rate of writes. */

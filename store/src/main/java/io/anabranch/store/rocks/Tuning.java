@@ -2,6 +2,7 @@ package io.anabranch.store.rocks;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.rocksdb.*;
 import org.rocksdb.ChecksumType;
 
@@ -90,6 +91,8 @@ public final class Tuning implements AutoCloseable {
         .setBytesPerSync(128 * KIB)
         .setStrictBytesPerSync(true)
         .setAvoidUnnecessaryBlockingIO(true)
+        // For the orphans that a long compaction shields from a sweep. The default is six hours.
+        .setDeleteObsoleteFilesPeriodMicros(TimeUnit.MINUTES.toMicros(1))
         .setAllowConcurrentMemtableWrite(false)
         .setMaxBackgroundJobs(COMPACTIONS + 1)
         .setMaxFileOpeningThreads(2)
