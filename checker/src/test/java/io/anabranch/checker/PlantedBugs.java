@@ -151,6 +151,8 @@ final class PlantedBugs {
                           end.span(), true, 1, Set.of(new Failure("08006", "planted"))));
           case WORK_RESUMES ->
               () -> events.add(new Event.Resumed("build", 300_000_000, 100_000_000));
+          case LEFTOVERS_REMOVED ->
+              () -> events.add(new Event.Leftovers(List.of("builds/7/1.sst")));
           case REPLACED_MACHINE_STAYS_OUT ->
               () -> events.add(new Event.Returned("production-1", true));
           case TRAFFIC_ENCRYPTED -> () -> events.add(new Event.Overheard(1000, 1));

@@ -2,7 +2,10 @@ package io.anabranch.checker.check;
 
 import io.anabranch.checker.history.Event;
 
-/** Checks what single faults noted: overloads, resumed copies, returned machines and packets. */
+/**
+ * Checks what single faults noted: overloads, resumed copies, leftovers, returned machines and
+ * packets.
+ */
 final class AftermathChecks {
   private AftermathChecks() {}
 
@@ -21,6 +24,9 @@ final class AftermathChecks {
     }
     for (var resumed : events.all(Event.Resumed.class)) {
       findings.require(2 * resumed.keptBytes() > resumed.madeBytes(), Rule.WORK_RESUMES, resumed);
+    }
+    for (var leftovers : events.all(Event.Leftovers.class)) {
+      findings.require(leftovers.found().isEmpty(), Rule.LEFTOVERS_REMOVED, leftovers);
     }
     for (var returned : events.all(Event.Returned.class)) {
       findings.require(!returned.admitted(), Rule.REPLACED_MACHINE_STAYS_OUT, returned);

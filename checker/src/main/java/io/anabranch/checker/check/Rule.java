@@ -54,6 +54,8 @@ public enum Rule {
   OVERLOAD_REFUSED_CLEARLY,
   /** After a crash late in a long copy, most of what it ends with was made before the crash. */
   WORK_RESUMES,
+  /** With no branch and no merge left, no disk keeps a mirror, or files of a build or a copy. */
+  LEFTOVERS_REMOVED,
   REPLACED_MACHINE_STAYS_OUT,
   /** Off loopback, no row can be read from the packets between nodes. */
   TRAFFIC_ENCRYPTED,

@@ -154,6 +154,11 @@ public sealed interface Event {
   /** How many of the packets between production's nodes were overheard, and showed a row's text. */
   record Overheard(long packets, long readable) implements Event {}
 
+  /**
+   * What the disks still held, long after the last merge had ended and the last branch was dropped.
+   */
+  record Leftovers(List<String> found) implements Event {}
+
   /** A node died by itself, or work did not go on without an operator. */
   record Breakdown(long time, String what) implements Event {}
 
