@@ -29,7 +29,7 @@ Initializing the product's classes at start, building the codecs of each request
 served, and having gateways reconnect before they need to, gave 120 to 280 ms in the best runs and no
 clear gain in the busiest. What is left is linking lambdas and running in the interpreter, which only
 running the code can remove. So a shard node also rehearses leading when it starts, on a throwaway
-shard (`ShardRehearsal`).
+shard (`WarmUp.link`).
 
 ## The compiler
 
@@ -55,7 +55,15 @@ We first gave both to gateways too, having measured them mostly at a low rate. A
 write in place of 39 to 45. Taken apart, that was 34 µs with neither, 45 without speculation and 58 with both: a compiler that gives
 way to a process which never rests falls behind. Only shards have them now.
 
-An ahead-of-time cache with method profiles was not tried for nodes.
+Linking was not enough either: see [warming a follower up](warming-followers.md).
+
+## A heap that grows
+
+On virtual machines, a cluster's first seconds of load had stalls of 170 to 545 ms that we had put down to cold code. The largest each
+fell inside one of the collector's first cycles on that shard's leader, with no long safepoint and no allocation stall. The heap began
+at 128 MB, so those cycles had to get and first touch new pages, which is slow there. With the heap touched at start, the same cycles
+ran and writes over 300 ms went from 48 to none (one run each). Production nodes now do that. It costs about 1.2 s of start-up for each
+gigabyte on two cores, and the memory is taken even when idle.
 
 ## The command line
 

@@ -21,9 +21,17 @@ public final class Memory {
           // At equal priority it takes half of a small node for as long as the code is cold.
           "-XX:ThreadPriorityPolicy=1",
           "-XX:CompilerThreadPriority=10",
+          // A warm-up's threads give way as the compiler's do.
           "-XX:JavaPriority1_To_OSPriority=10",
           // That policy would otherwise put the collector ahead of writes, in a process of root's.
-          "-XX:JavaPriority9_To_OSPriority=0");
+          "-XX:JavaPriority9_To_OSPriority=0",
+          // Optimizing sooner and inlining less halves a warm-up, for 6% more time in each write.
+          "-XX:Tier4InvocationThreshold=1500",
+          "-XX:Tier4MinInvocationThreshold=300",
+          "-XX:Tier4CompileThreshold=5000",
+          "-XX:MaxInlineLevel=7",
+          "-XX:FreqInlineSize=150",
+          "-XX:InlineSmallCode=1200");
 
   private Memory() {}
 

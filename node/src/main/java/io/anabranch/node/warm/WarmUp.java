@@ -28,14 +28,17 @@ public final class WarmUp implements AutoCloseable {
   /** Even a cold leader keeps up with fewer than this in a look. */
   private static final int BUSY_ENTRIES = 50;
 
-  /** The JVM optimizes a method after so many calls. */
-  private static final int FEWEST_ROUNDS = 5_000;
+  /** A shard node's JVM optimizes a method after so many calls. */
+  private static final int FEWEST_ROUNDS = 1_500;
 
   /** Leading so many does what a rehearsal would. */
   private static final int ENTRIES_THAT_WARM = 30_000;
 
-  private static final Duration LONGEST = Duration.ofMinutes(3);
-  private static final Duration QUIET_FOR = Duration.ofSeconds(2);
+  /** Meanwhile other nodes lead more than their share. */
+  private static final Duration LONGEST = Duration.ofSeconds(90);
+
+  /** The compiler reports its time only when it ends a method, which can take seconds. */
+  private static final Duration QUIET_FOR = Duration.ofSeconds(3);
 
   /** The compiler is quiet when it works for less than one part in so many of the time. */
   private static final int QUIET_PARTS = 3;
@@ -106,13 +109,15 @@ public final class WarmUp implements AutoCloseable {
       }
     } else {
       undecided = false;
-      rehearsing = rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas));
-      replicas.forEach(replica -> replica.coldUntil(rehearsing));
+      long start = scheduler.nanos();
+      rehearsing = rehearse(Thread.MIN_PRIORITY, rehearsal -> repeat(rehearsal, replicas, start));
+      // With no time to spare, even ending the rehearsal takes long.
+      var warm = CompletableFuture.anyOf(rehearsing, scheduler.after(LONGEST));
+      replicas.forEach(replica -> replica.coldUntil(warm));
     }
   }
 
-  private void repeat(Rehearsal rehearsal, List<RaftGroup<?>> replicas) {
-    long start = scheduler.nanos();
+  private void repeat(Rehearsal rehearsal, List<RaftGroup<?>> replicas, long start) {
     int rounds = 0;
     boolean warm = false;
     while (!warm && scheduler.nanos() - start < LONGEST.toNanos()) {
