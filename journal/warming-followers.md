@@ -45,7 +45,7 @@ On one core, nearly all of it is waiting for the optimizing compiler. Lower thre
 | Defaults | 65 to 76 | 9.9 to 11.2 | 349 to 389 | 98 to 114 |
 | Lower thresholds | 54 to 67 | 10.9 to 11.8 | 378 to 390 | 98 to 124 |
 | **And inlining to depth 7** | 28 to 37 | 6.2 to 6.9 | 387 to 404 | 107 to 119 |
-| And inlining to depth 4 | 32 to 40 | 5.4 to 5.6 | 407 to 416 | 111 to 130 |
+| And inlining to depth 4 | 32 to 52 | 5.4 to 5.6 | 407 to 416 | 111 to 130 |
 
 The last three columns are from three runs each of `scripts/write-cost` on a quiet machine, with data in memory. Depth 4 also made a
 merge about 10% slower, and depth 7 did not. We pay 6 to 8% on every write because the cold minute is when promises get broken.
