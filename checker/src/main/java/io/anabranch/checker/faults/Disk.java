@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
 
 /** A node's data folder, and what can befall it. The node must not be running, unless noted. */
 final class Disk {
+  private static final int FILL_ROUNDS = 5;
   private static final String SIZE = "4G";
 
   private final Path root;
@@ -67,12 +68,18 @@ final class Disk {
   /** Takes all the free room of a formatted disk, while the node runs. */
   void fill() throws IOException {
     Preconditions.checkState(Files.exists(image), "only a disk of its own may be filled");
-    // Asking for the whole disk fails, and keeps what it got.
-    Programs.start(new ProcessBuilder("fallocate", "-l", SIZE, root.resolve("ballast").toString()))
-        .onExit()
-        .join();
-    Preconditions.checkState(
-        Files.getFileStore(root).getUsableSpace() < 1 << 20, "the disk did not fill");
+    // The node may delete a file just then, so what it frees is taken as well.
+    for (int round = 0; round < FILL_ROUNDS; round++) {
+      // Asking for the whole disk fails, and keeps what it got.
+      Programs.start(
+              new ProcessBuilder("fallocate", "-l", SIZE, root.resolve("ballast").toString()))
+          .onExit()
+          .join();
+      if (Files.getFileStore(root).getUsableSpace() < 1 << 20) {
+        return;
+      }
+    }
+    throw new IllegalStateException("the disk did not fill");
   }
 
   void free() throws IOException {
