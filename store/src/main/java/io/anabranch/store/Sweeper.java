@@ -77,7 +77,6 @@ final class Sweeper {
   }
 
   private void start() {
-
     wanted = false;
     // Families first: one that settles after this line is left for the next sweep.
     Set<Long> families = rocks.families().settled();
@@ -157,11 +156,16 @@ final class Sweeper {
     }
     used.add(shared ? census.nextSlot() : Long.MAX_VALUE);
     long from = shared ? Space.FIRST_FREE_SLOT : 0;
+    boolean deleted = false;
     for (long slot : used) {
       if (from < slot) {
-        rocks.deleteSlots(family, from, slot);
+        deleted |= rocks.deleteSlots(family, from, slot);
       }
       from = slot + 1;
+    }
+    if (deleted) {
+      // Small trees share files, which an idle store would otherwise never rewrite.
+      rocks.compactIfSmall(family);
     }
   }
 }

@@ -220,6 +220,15 @@ class StoreTest {
   }
 
   @Test
+  void aSmallTreeLeavesTheDiskOfAnIdleStore() {
+    load(3000);
+    replica.store.flush();
+    long full = bytes(replica.folder);
+    replica.reshape(Map.of());
+    Replica.until(() -> bytes(replica.folder) < full / 10);
+  }
+
+  @Test
   void droppingATreeDeletesTheFilesThatRocksDbLostTrackOf() {
     load(40_000);
     replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));

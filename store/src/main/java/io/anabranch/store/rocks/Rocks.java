@@ -46,6 +46,7 @@ public final class Rocks implements AutoCloseable {
   }
 
   private static final long WORTH_COMPACTING_BYTES = 1 << 20;
+  private static final long CHEAP_TO_COMPACT_BYTES = 4 << 20;
 
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
   private final Set<View> views = ConcurrentHashMap.newKeySet();
@@ -311,21 +312,37 @@ public final class Rocks implements AutoCloseable {
             false));
   }
 
-  /** Deletes a run of slots that no view reads, and frees their disk. Blocks. */
-  public void deleteSlots(long family, long fromSlot, long toSlot) {
+  /**
+   * Deletes a run of slots that no view reads, and frees their disk if they are large. Returns
+   * whether they held anything. Blocks.
+   */
+  public boolean deleteSlots(long family, long fromSlot, long toSlot) {
     byte[] from = Keys.of(fromSlot).array();
     byte[] to = Keys.of(toSlot).array();
-    run(db -> {
+    return call(db -> {
       ColumnFamilyHandle handle = families.handle(family);
+      boolean held;
       try (Scan scan = scan(db, family, from, to)) {
-        if (!scan.next()) {
-          return;
-        }
+        held = scan.next();
       }
-      db.deleteFilesInRanges(handle, List.of(from, to), false);
-      db.deleteRange(handle, unlogged, from, to);
+      if (held) {
+        db.deleteFilesInRanges(handle, List.of(from, to), false);
+        db.deleteRange(handle, unlogged, from, to);
+      }
+      // Also when they held nothing, since a crash may have come between the two steps.
       if (size(family, from, to) > WORTH_COMPACTING_BYTES) {
         db.compactRange(handle, from, to, compaction);
+      }
+      return held;
+    });
+  }
+
+  /** Rewrites a family without its deleted rows, unless it is large. Blocks. */
+  public void compactIfSmall(long family) {
+    run(db -> {
+      ColumnFamilyHandle handle = families.handle(family);
+      if (!repeatable && db.getColumnFamilyMetaData(handle).size() <= CHEAP_TO_COMPACT_BYTES) {
+        db.compactRange(handle, null, null, compaction);
       }
     });
   }
