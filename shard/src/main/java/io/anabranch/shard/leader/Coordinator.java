@@ -86,7 +86,7 @@ final class Coordinator {
       // The caller's rows are not free until the transaction is gone from here.
       ShardTransaction refused = transactions.find(request.commit().step().transaction());
       if (refused != null && refused.stage == ShardTransaction.Stage.OPEN) {
-        transactions.end(refused);
+        transactions.refuse(refused, refusal);
       }
       throw refusal;
     }
@@ -167,8 +167,8 @@ final class Coordinator {
           return committer.commit(transaction, null, others);
         })
         .whenComplete((_, failure) -> {
-          if (failure != null && Futures.cause(failure) instanceof SqlException) {
-            transactions.end(transaction);
+          if (failure != null && Futures.cause(failure) instanceof SqlException reason) {
+            transactions.refuse(transaction, reason);
             var abort = new Conclude(transaction.id, false, 0);
             transactions
                 .saves()

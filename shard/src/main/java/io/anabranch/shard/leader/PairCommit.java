@@ -42,7 +42,7 @@ final class PairCommit {
         return decide(request, false);
       }
       Coordinator.requireRemembered(term, id, request.seen(), request.decision().repeated());
-      throw Transactions.lost();
+      throw transactions.gone(id);
     }
     if (known.committed == null || known.committed.isCompletedExceptionally()) {
       boolean first = known.prepared == null;

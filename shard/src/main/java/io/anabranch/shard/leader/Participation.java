@@ -45,8 +45,8 @@ final class Participation {
         committer
             .prepare(transaction, request.decider())
             .whenComplete((_, failure) -> {
-              if (failure != null && Futures.cause(failure) instanceof SqlException) {
-                transactions.end(transaction);
+              if (failure != null && Futures.cause(failure) instanceof SqlException reason) {
+                transactions.refuse(transaction, reason);
               }
             })
             .thenApply(_ -> {

@@ -52,6 +52,7 @@ final class Transactions {
   private final Compiler compiler = new Compiler();
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
   private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
+  private final Refusals refusals = new Refusals();
   private final Finished finished;
   private long lastToken;
 
@@ -139,8 +140,10 @@ final class Transactions {
   /** Takes a step in a transaction that is here. Fails with 40001 if it is lost or has moved on. */
   ShardTransaction enter(Step step) {
     ShardTransaction transaction = all.get(step.transaction());
-    if (transaction == null
-        || transaction.stage != Stage.OPEN
+    if (transaction == null) {
+      throw gone(step.transaction());
+    }
+    if (transaction.stage != Stage.OPEN
         || transaction.autocommit
         || step.number() < transaction.step) {
       throw lost();
@@ -195,6 +198,17 @@ final class Transactions {
     if (transaction != null && transaction.stage == Stage.OPEN) {
       end(transaction);
     }
+  }
+
+  /** Ends a transaction whose commit or prepare failed, and remembers why. */
+  void refuse(ShardTransaction transaction, SqlException reason) {
+    refusals.add(transaction.id, reason);
+    end(transaction);
+  }
+
+  /** Returns the error for a transaction that is not here. */
+  SqlException gone(TransactionId id) {
+    return refusals.reasonFor(id);
   }
 
   void end(ShardTransaction transaction) {

@@ -1,6 +1,7 @@
 package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
@@ -14,9 +15,11 @@ import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
+import io.anabranch.protocol.sql.StatementRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.raft.RaftStatus;
+import io.anabranch.shard.leader.PeerRequests.Decide;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -80,6 +83,33 @@ class CommitProtocolTest extends ShardsTest {
     Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
     assertThat(stateOf(() -> late.ask(0, sent.get()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
     assertThat(t.lock(0, 1).rows(session)).containsExactly("1|11");
+  }
+
+  @Test
+  void aRefusalIsRepeatedWithItsCause() {
+    Router peer = shards.router(new NodeId("peer"), NodeKind.PRODUCTION_SHARD);
+    var refusals = new ArrayList<Throwable>();
+    Transaction transaction =
+        shards
+            .watchedGateway(
+                new NodeId("watched"),
+                request -> {
+                  if (request instanceof Commit commit) {
+                    refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit))));
+                    refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit.again()))));
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session()
+            .begin();
+    t.set(0, 1, "v", "11").count(transaction);
+    shards.alter("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v)");
+    refusals.add(catchThrowable(transaction::commit));
+
+    assertThat(refusals)
+        .hasSize(3)
+        .allSatisfy(
+            refusal -> assertThat(refusal).hasMessageContaining("concurrent schema change"));
   }
 
   @Test
