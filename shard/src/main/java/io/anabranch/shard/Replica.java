@@ -59,6 +59,7 @@ final class Replica implements ShardHost, LocalShard {
   private final Standings standings;
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
+  private final StoreFolders folders;
   private volatile Store store;
   private volatile @Nullable RaftGroup<Long> raft;
   private volatile @Nullable Leader leader;
@@ -82,6 +83,7 @@ final class Replica implements ShardHost, LocalShard {
             .toList();
     this.standings = new Standings(scheduler);
     this.disks = new DiskWatch(peers.size() + 1);
+    this.folders = folders;
     this.store = folders.open();
     this.machine = new ShardMachine(this, folders);
   }
@@ -101,6 +103,17 @@ final class Replica implements ShardHost, LocalShard {
             config.preferredLeader(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
+    if (folders.holdsDamaged()) {
+      deleteDamagedOnceReplaced();
+    }
+  }
+
+  private void deleteDamagedOnceReplaced() {
+    if (raft().status().caughtUp() && store.appliedIndex() > 0) {
+      scheduler.offload(folders::deleteDamaged);
+    } else {
+      loop.schedule(DISK_WATCH_INTERVAL, this::deleteDamagedOnceReplaced);
+    }
   }
 
   private void watchDisk() {

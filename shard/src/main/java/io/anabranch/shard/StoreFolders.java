@@ -1,7 +1,9 @@
 package io.anabranch.shard;
 
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
+import io.anabranch.net.Done;
 import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
@@ -23,11 +25,13 @@ final class StoreFolders {
   private static final String PREFIX = "store-";
 
   private final Path parent;
+  private final Path aside;
   private final Storage storage;
   private final Loop loop;
 
   StoreFolders(Path parent, Storage storage, Loop loop) {
     this.parent = parent;
+    this.aside = parent.resolve("damaged-store");
     this.storage = storage;
     this.loop = loop;
   }
@@ -44,7 +48,6 @@ final class StoreFolders {
         if (e.kind() != StoreException.Kind.DAMAGED) {
           throw e;
         }
-        Path aside = parent.resolve("damaged-store");
         LOG.error("{} is damaged, and is moved to {}", folder, aside, e);
         DurableFiles.delete(aside);
         DurableFiles.move(folder, aside);
@@ -53,6 +56,18 @@ final class StoreFolders {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  boolean holdsDamaged() {
+    return Files.exists(aside);
+  }
+
+  /**
+   * Deletes the store that was set aside. Until it is replaced, it may hold the only copy of rows.
+   */
+  Done deleteDamaged() {
+    Folders.delete(aside);
+    return Done.DONE;
   }
 
   /** Makes a snapshot the store, and opens it. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Folders;
+import io.anabranch.testkit.cluster.Failpoint;
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
@@ -16,6 +18,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +64,59 @@ class DamagedFilesTest {
         awaitRepair(followers, 1);
       }
       assertThat(cluster.query("b", SUM)).containsExactly(WHOLE);
+    }
+  }
+
+  @Test
+  void aSeedThatOnlyTheLeaderGotWholeIsBegunAgain() throws Exception {
+    try (var cluster = TestCluster.start(1, 3)) {
+      load(cluster, /* ballastMegabytes= */ 0);
+      CompletableFuture<?> created;
+      try (Failpoint lent = cluster.freezeAt("seed.checkpointed")) {
+        created = CompletableFuture.runAsync(() -> cluster.ok("branch", "create", "b"));
+        long lender = lent.awaitReached();
+        NodeStatus source =
+            cluster.nodes().stream().filter(node -> node.pid() == lender).findAny().orElseThrow();
+        Path seed = Folders.list(source.dataDir().resolve("shard-0/role/lent")).getFirst();
+        // A replica takes a folder that is already there for its finished copy.
+        for (NodeStatus follower : followers(cluster, cluster.leader("branch", 0))) {
+          Path copy = follower.dataDir().resolve("shard-0/role/seeds").resolve(seed.getFileName());
+          Folders.create(copy);
+          for (Path file : Folders.list(seed)) {
+            Path copied = Files.copy(file, copy.resolve(file.getFileName()));
+            if (Files.size(copied) > LARGE_FILE_BYTES) {
+              damage(copied);
+            }
+          }
+        }
+      }
+      created.get(1, TimeUnit.MINUTES);
+      assertThat(cluster.query("b", SUM)).containsExactly(WHOLE);
+    }
+  }
+
+  @Test
+  void aStoreThatCannotBeOpenedIsDeletedOnlyOnceItIsReplaced() throws Exception {
+    try (var cluster = TestCluster.start(1, 3)) {
+      load(cluster, /* ballastMegabytes= */ 0);
+      NodeStatus leader = preferredLeader(cluster);
+      NodeStatus damaged = followers(cluster, leader).getFirst();
+      Path aside = damaged.dataDir().resolve("shard-0/damaged-store");
+      cluster.kill(damaged);
+      Files.writeString(damaged.dataDir().resolve("shard-0/store-1/CURRENT"), DAMAGE);
+      cluster.pause(leader);
+      var restarted = CompletableFuture.runAsync(cluster::up);
+      try {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .during(Duration.ofSeconds(3))
+            .until(() -> Files.exists(aside));
+      } finally {
+        cluster.resume(leader);
+      }
+      restarted.join();
+      await().atMost(Duration.ofMinutes(1)).until(() -> !Files.exists(aside));
+      assertThat(cluster.query(PRODUCTION, SUM)).containsExactly(WHOLE);
     }
   }
 
@@ -134,7 +191,7 @@ class DamagedFilesTest {
 
   private static List<NodeStatus> followers(TestCluster cluster, NodeStatus leader) {
     return cluster.nodes().stream()
-        .filter(node -> node.cluster().equals("production") && !node.shards().isEmpty())
+        .filter(node -> node.cluster().equals(leader.cluster()) && !node.shards().isEmpty())
         .filter(node -> !node.id().equals(leader.id()))
         .toList();
   }
@@ -142,10 +199,14 @@ class DamagedFilesTest {
   private static void damage(NodeStatus node) throws IOException {
     assertThat(largeTables(node)).isNotEmpty();
     for (Path table : largeTables(node)) {
-      try (var file = new RandomAccessFile(table.toFile(), "rw")) {
-        file.seek(file.length() / 4);
-        file.writeBytes(DAMAGE);
-      }
+      damage(table);
+    }
+  }
+
+  private static void damage(Path table) throws IOException {
+    try (var file = new RandomAccessFile(table.toFile(), "rw")) {
+      file.seek(file.length() / 4);
+      file.writeBytes(DAMAGE);
     }
   }
 

@@ -44,10 +44,7 @@ public final class Feeder {
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 
   private record View(
-      MirrorState mirror,
-      MirrorData.FeedPosition feed,
-      Store store,
-      @Nullable String seedFailure) {}
+      MirrorState mirror, MirrorData.FeedPosition feed, Store store, boolean seedFailing) {}
 
   private record ReadAhead(long from, CompletableFuture<FeedRequests.LogPage> page) {}
 
@@ -145,7 +142,7 @@ public final class Feeder {
     View view =
         host.onLoop(() ->
             new View(
-                host.data().mirror(), host.data().feed(), host.data().store(), copier.failure()));
+                host.data().mirror(), host.data().feed(), host.data().store(), copier.failing()));
     if (!view.mirror().wanted()) {
       problem = null;
       host.awaitOnLoop(() ->
@@ -160,7 +157,7 @@ public final class Feeder {
 
   private boolean needsSeed(View view) {
     long now = host.scheduler().nanos();
-    if (view.seedFailure() == null) {
+    if (!view.seedFailing()) {
       seedWellAtNanos = now;
     }
     return offTheLog

@@ -51,6 +51,7 @@ public final class SeedCopier implements AutoCloseable {
   private final FileTransfer transfer;
   private final Transport.Registration serving;
   private final Transport.Registration answering;
+  private final SeedSurvey survey;
   private final Leases<String, Path> lingering;
   private volatile @Nullable Copy copy;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
@@ -70,7 +71,11 @@ public final class SeedCopier implements AutoCloseable {
     serving =
         transfer.serve(
             Set.of(NodeKind.BRANCH_SHARD),
-            id -> copying(id).or(() -> lingering.use(id)).map(FileTransfer::finishedFiles));
+            id ->
+                copying(id)
+                    .map(Copy::folder)
+                    .or(() -> lingering.use(id))
+                    .map(FileTransfer::finishedFiles));
     answering =
         transport.serve(
             host.shard(),
@@ -78,10 +83,9 @@ public final class SeedCopier implements AutoCloseable {
             Set.of(NodeKind.BRANCH_SHARD),
             (_, ask) ->
                 CompletableFuture.completedFuture(
-                    Optional.ofNullable(copy)
-                        .filter(current -> current.id().equals(ask.id()))
-                        .map(current -> current.progress.answer())
-                        .orElse(0L)));
+                    copying(ask.id()).map(present -> present.progress.answer()).orElse(0L)));
+    survey =
+        new SeedSurvey(host, transport, peers, id -> copying(id).filter(Copy::stuck).isPresent());
   }
 
   /** Starts or stops copying, to match the replicated state. For the loop. */
@@ -111,7 +115,16 @@ public final class SeedCopier implements AutoCloseable {
 
   /** Returns why no source can give the files, if that is so. */
   public @Nullable String failure() {
-    return copy == null ? null : copy.failure;
+    RuntimeException cause = copy == null ? null : copy.failure;
+    return cause == null ? null : "cannot copy production's files: " + cause.getMessage();
+  }
+
+  /**
+   * Returns whether the seed is not reaching this replica, or cannot reach a majority although this
+   * replica has it to give. For the leader's loop.
+   */
+  public boolean failing() {
+    return copy != null && (copy.staged ? survey.hopeless(copy.id()) : copy.failure != null);
   }
 
   /** Notes that the log has adopted the seed, so that this replica must get it or start afresh. */
@@ -127,9 +140,9 @@ public final class SeedCopier implements AutoCloseable {
     lastTask = lastTask.thenCompose(_ -> discardStaged(old.store));
   }
 
-  /** Returns the folder of the present copy, if it has this id. Any thread. */
-  private Optional<Path> copying(String id) {
-    return Optional.ofNullable(copy).filter(present -> present.id().equals(id)).map(Copy::folder);
+  /** Returns the present copy, if it has this id. Any thread. */
+  private Optional<Copy> copying(String id) {
+    return Optional.ofNullable(copy).filter(present -> present.id().equals(id));
   }
 
   /** A snapshot restarts the copy of the same seed, whose folder must then stay. */
@@ -179,6 +192,7 @@ public final class SeedCopier implements AutoCloseable {
   public void close() {
     serving.close();
     answering.close();
+    survey.close();
     if (copy != null) {
       copy.stopped = true;
       copy.fetch.cancel(false);
@@ -189,10 +203,10 @@ public final class SeedCopier implements AutoCloseable {
   private final class Copy {
     final MirrorState.Seed seed;
     final Store store = host.store();
-    final boolean staged;
+    volatile boolean staged;
     volatile CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
     final ChainProgress progress = new ChainProgress(host.scheduler());
-    volatile @Nullable String failure;
+    volatile @Nullable RuntimeException failure;
     volatile boolean stopped;
 
     Copy(MirrorState.Seed seed) {
@@ -208,6 +222,15 @@ public final class SeedCopier implements AutoCloseable {
       return root.resolve(id());
     }
 
+    /** Another seed would not mend a fault of this replica's own, such as a full disk. */
+    boolean stuck() {
+      RuntimeException cause = failure;
+      return cause != null
+          && (StoreException.isDamage(cause)
+              || cause instanceof FileTransfer.SourceGoneException
+              || cause instanceof CallException);
+    }
+
     Done run() {
       while (!stopped && !staged) {
         try {
@@ -219,7 +242,7 @@ public final class SeedCopier implements AutoCloseable {
           host.scheduler().await(discardStaged(store));
           host.scheduler().await(host.scheduler().offload(this::stage));
           host.loop().execute(host::retryApply);
-          break;
+          staged = true;
         } catch (RuntimeException e) {
           if (!stopped) {
             failed(e);
@@ -293,7 +316,7 @@ public final class SeedCopier implements AutoCloseable {
             seed.checkpoint().holder(),
             cause.toString());
       }
-      failure = "cannot copy production's files: " + cause.getMessage();
+      failure = cause;
       boolean damaged = StoreException.isDamage(cause);
       if (damaged) {
         transport.call(
