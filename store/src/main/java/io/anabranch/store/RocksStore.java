@@ -49,6 +49,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final AtomicBoolean flushing = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile long freedLogBytes;
+  private long sweptLogBytes;
   private volatile @Nullable Rehearsal rehearsal;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
@@ -64,7 +65,7 @@ final class RocksStore implements Store, Ledger.Listener {
     ledger = new Ledger(rocks, this);
     builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
-        new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
+        new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushForSweep);
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -112,8 +113,12 @@ final class RocksStore implements Store, Ledger.Listener {
   public void written(long bytes) {
     rocks.throttle().written(bytes);
     boolean full = unflushedBytes.addAndGet(bytes) > storage.writeBufferShare();
-    boolean trimmed =
-        ledger.header().log().trimmedBytes() - freedLogBytes > LOG_BYTES_WORTH_FREEING;
+    ChangeLog log = ledger.header().log();
+    if (log.isEmpty() && log.trimmedBytes() != sweptLogBytes) {
+      sweptLogBytes = log.trimmedBytes();
+      sweeper.request();
+    }
+    boolean trimmed = log.trimmedBytes() - freedLogBytes > LOG_BYTES_WORTH_FREEING;
     if ((full || trimmed) && flushing.compareAndSet(false, true)) {
       storage
           .workers()
@@ -152,18 +157,27 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void flush() {
+    flushBy(rocks.families()::flush);
+  }
+
+  private void flushForSweep() {
+    ChangeLog flushed = flushBy(rocks.families()::flushGently);
+    if (flushed.isEmpty()) {
+      // No later flush may come to take its last files.
+      rocks.purge(Space.LOG, flushed.trimmed());
+    }
+  }
+
+  /** Returns a state of the log that is now durable. */
+  private ChangeLog flushBy(Runnable flush) {
     paceCompaction();
     ChangeLog log = ledger.header().log();
     freedLogBytes = log.trimmedBytes();
     rocks.paceDeletion();
-    rocks.families().flush();
+    flush.run();
     // Only now can no restart come back to a log that holds them.
     rocks.deleteFiles(Space.LOG, log.trimmed());
-  }
-
-  private void flushGently() {
-    paceCompaction();
-    rocks.families().flushGently();
+    return log;
   }
 
   private void paceCompaction() {

@@ -229,6 +229,24 @@ class StoreTest {
   }
 
   @Test
+  void anEmptiedLogLeavesTheDiskOfAnIdleStore() {
+    replica.apply(batch -> {
+      for (long position = 1; position <= 3000; position++) {
+        batch.appendLog(position, 0, Bytes.utf8(UUID.randomUUID().toString()));
+      }
+    });
+    replica.store.flush();
+    long full = bytes(replica.folder);
+    replica.apply(batch -> batch.appendLog(3001, 0, Bytes.utf8("not flushed")));
+    replica.apply(batch -> batch.trimLog(3001));
+    Replica.until(() -> bytes(replica.folder) < full / 10);
+
+    replica.apply(batch -> batch.appendLog(3002, 0, Bytes.utf8("later")));
+    replica.crash();
+    assertThat(replica.store.readLog(3002, 100)).containsExactly(Bytes.utf8("later"));
+  }
+
+  @Test
   void droppingATreeDeletesTheFilesThatRocksDbLostTrackOf() {
     load(40_000);
     replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));

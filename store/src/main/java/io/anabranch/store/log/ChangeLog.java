@@ -42,13 +42,17 @@ public record ChangeLog(
     return new LogExtent(first, last, appendedBytes - trimmedBytes);
   }
 
+  public boolean isEmpty() {
+    return first > last;
+  }
+
   /** Returns the keys of the trimmed entries. */
   public KeyRange trimmed() {
     return new KeyRange(Bytes.EMPTY, Keys.of(firstSequence));
   }
 
   public ChangeLog append(Writes writes, long position, long epochMillis, Bytes entry) {
-    boolean empty = first > last;
+    boolean empty = isEmpty();
     if (!empty && position != last + 1) {
       throw new IllegalArgumentException("position " + position + " does not follow " + last);
     }

@@ -320,21 +320,36 @@ public final class Rocks implements AutoCloseable {
     byte[] from = Keys.of(fromSlot).array();
     byte[] to = Keys.of(toSlot).array();
     return call(db -> {
-      ColumnFamilyHandle handle = families.handle(family);
-      boolean held;
-      try (Scan scan = scan(db, family, from, to)) {
-        held = scan.next();
-      }
-      if (held) {
-        db.deleteFilesInRanges(handle, List.of(from, to), false);
-        db.deleteRange(handle, unlogged, from, to);
-      }
+      boolean held = deleteRange(db, family, from, to);
       // Also when they held nothing, since a crash may have come between the two steps.
       if (size(family, from, to) > WORTH_COMPACTING_BYTES) {
-        db.compactRange(handle, from, to, compaction);
+        db.compactRange(families.handle(family), from, to, compaction);
       }
       return held;
     });
+  }
+
+  /** Deletes a range and frees all of its disk, even from under open views. Blocks. */
+  public void purge(Space space, KeyRange range) {
+    byte[] from = space.lowerBound(range);
+    byte[] to = space.upperBound(range);
+    run(db -> {
+      if (deleteRange(db, space.family(), from, to) && !repeatable) {
+        db.compactRange(families.handle(space.family()), from, to, compaction);
+      }
+    });
+  }
+
+  private boolean deleteRange(RocksDB db, long family, byte[] from, byte[] to)
+      throws RocksDBException {
+    try (Scan scan = scan(db, family, from, to)) {
+      if (!scan.next()) {
+        return false;
+      }
+    }
+    db.deleteFilesInRanges(families.handle(family), List.of(from, to), false);
+    db.deleteRange(families.handle(family), unlogged, from, to);
+    return true;
   }
 
   /** Rewrites a family without its deleted rows, unless it is large. Blocks. */
