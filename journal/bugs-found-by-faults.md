@@ -37,6 +37,9 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | Writes took up to 1,124 ms, 10 s after a restart | Any that restarts a preferred leader, at peak load | It took its shards back with cold code, and the compiler filled its four cores | [It warms up first](jvm-pauses-and-cold-starts.md) |
 | A replica stayed down for 4 minutes after its disk had room again | Full disk during a flush | RocksDB refuses writes after a failed flush, and did not resume | [The store is reopened at its last flush](damaged-lenders.md#a-store-that-never-resumed) |
 | A dropped table left a file behind | None: a check for leftovers | The sweep's flush set off a compaction of the table that it then dropped, and RocksDB lost track of the output | A sweep that dropped something has RocksDB search its folder |
+| `branch create` stood still for 4 minutes, with no error | A damaged copy of a seed on one branch replica | Both followers' copies had a bad block, the second most likely by way of the first. They waited for the leader to begin another seed, but it looked only at its own copy, which was sound. | The leader asks whether a majority can still get the seed |
+| A damaged store stayed on disk for good | Damaged tables on a branch replica | It was moved aside, and only the next damage deleted it | It is deleted once a snapshot replaces it |
+| Branch replicas kept up to 27 MB with no branch left | None: the check for leftovers | The files of the mirror's emptied spool went only at the next full flush, which an idle store never makes | An emptied log frees its files |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
@@ -67,6 +70,7 @@ recorded yet, and a merge request then opened a merge without it. The catalog no
   It now runs in the idle scheduling class.
 - **Two faults escaped their limits.** The loss of a leader in the middle of a large copy had a longer name, and so no limit of 1 s. And a
   restarted leader was given a fixed 10 s to lead again, which a warm-up outlasts. The fault now lasts until it leads.
+- **A full disk could fail to fill.** If the node deleted a file just then, the lane ended as a breakdown. The fault now takes that room too.
 - **It misdated lost connections.** An idle connection learns of its gateway's death at its next use, after the fault has
   ended. The error now dates from that connection's last answer.
 - **TLS made it too slow.** With ordinary addresses in the namespaces, each command spent about 2 s of CPU, and on a busy
