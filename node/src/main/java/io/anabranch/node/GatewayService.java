@@ -5,7 +5,6 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.gateway.Gateway;
 import io.anabranch.net.Lane;
 import io.anabranch.raft.RaftGroup;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -15,10 +14,8 @@ record GatewayService(Gateway gateway) implements Service {
     Preloader.load("model", "protocol", "sql", "gateway");
     NodeConfig config = node.config();
     // So that neither a client's first statement nor a failover waits for a handshake.
-    Placement.clusterOf(config, node.topology()).stream()
-        .flatMap(List::stream)
-        .distinct()
-        .forEach(shardNode -> node.transport().keepConnected(shardNode, Lane.FOREGROUND));
+    node.keepConnectedToShards(Lane.FOREGROUND);
+    node.keepConnectedToShards(Lane.CONTROL);
     var settings =
         new Gateway.Settings(
             config.listenAddress(config.clientPort()),

@@ -4,10 +4,12 @@ import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Secrets;
+import io.anabranch.net.Lane;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
 import java.io.IOException;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,14 @@ record NodeRuntime(
   /** Returns the context with which to serve clients, or null on loopback. */
   @Nullable SSLContext clientTls() {
     return config.needsTls() ? credentials.tls() : null;
+  }
+
+  /** Keeps a connection to every shard node of this node's cluster. */
+  void keepConnectedToShards(Lane lane) {
+    Placement.clusterOf(config, topology).stream()
+        .flatMap(List::stream)
+        .distinct()
+        .forEach(shardNode -> transport.keepConnected(shardNode, lane));
   }
 
   String secret(String name) throws IOException {

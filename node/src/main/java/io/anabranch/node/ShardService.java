@@ -6,6 +6,7 @@ import io.anabranch.branching.BranchRole;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.net.Done;
+import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.node.warm.WarmUp;
 import io.anabranch.raft.RaftGroup;
@@ -44,6 +45,8 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     List<ShardServer> servers = starting.stream().map(scheduler::await).toList();
     if (followers && node.config().cluster() == Cluster.PRODUCTION) {
       warmUp.compileOnceBusy(servers.stream().<RaftGroup<?>>map(ShardServer::raft).toList());
+      // A new leader would otherwise shake hands with every other leader at once, for seconds.
+      node.keepConnectedToShards(Lane.FOREGROUND);
     }
     return new ShardService(servers, warmUp, storage, scheduler);
   }

@@ -2,6 +2,7 @@ package io.anabranch.protocol;
 
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Relay;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
@@ -28,7 +29,6 @@ final class Scout {
   }
 
   private static final Duration LOCATE_TIMEOUT = Duration.ofSeconds(1);
-  private static final Relay.Knock KNOCK = new Relay.Knock(Lane.CONTROL);
   private static final Duration KNOCK_TIMEOUT = Duration.ofMillis(250);
 
   /** The first use of another way waits for handshakes. */
@@ -38,6 +38,7 @@ final class Scout {
   private final int shard;
   private final List<NodeId> replicas;
   private final Listener listener;
+  private final Relay.Knock knock;
   private final Set<NodeId> asked = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean knocking = new AtomicBoolean();
 
@@ -46,6 +47,10 @@ final class Scout {
     this.shard = shard;
     this.replicas = replicas;
     this.listener = listener;
+    // Shards send each other only small requests, and keep just that lane connected.
+    knock =
+        new Relay.Knock(
+            transport.kind() == NodeKind.PRODUCTION_SHARD ? Lane.FOREGROUND : Lane.CONTROL);
   }
 
   <R> CompletableFuture<R> send(Way way, Request<R> request, Duration timeout) {
@@ -73,7 +78,7 @@ final class Scout {
   /** Tells a leader that is slow from one that cannot be reached, and then tries the other ways. */
   void check(Way way) {
     if (knocking.compareAndSet(false, true)) {
-      send(way, KNOCK, KNOCK_TIMEOUT)
+      send(way, knock, KNOCK_TIMEOUT)
           .whenComplete((_, failure) -> {
             knocking.set(false);
             if (failure != null) {
@@ -94,7 +99,7 @@ final class Scout {
     for (NodeId replica : replicas) {
       var other = new Way(silent.leader(), replica.equals(silent.leader()) ? null : replica);
       if (!other.equals(silent)) {
-        send(other, KNOCK, DETOUR_TIMEOUT).thenRun(() -> listener.detour(silent, other));
+        send(other, knock, DETOUR_TIMEOUT).thenRun(() -> listener.detour(silent, other));
       }
     }
   }

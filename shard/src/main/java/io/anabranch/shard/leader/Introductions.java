@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Connects a leader's possible successors with the leaders that it commits with, in both
- * directions. Otherwise the first commits after a handover would hold their locks through TLS
- * handshakes. Keeping every node of a cluster connected to every other would cost more.
+ * directions. Otherwise the first commits after a handover would hold their locks while they find
+ * the way and, in the branch cluster, through TLS handshakes.
  */
 final class Introductions {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
