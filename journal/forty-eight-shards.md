@@ -1,6 +1,7 @@
 # What 48 shards and 1.5 billion rows showed
 
-The figures are in [docs/scale.md](../docs/scale.md).
+It was run twice. The figures of the second run are in [docs/scale.md](../docs/scale.md). The first, at `1f47bb2`, took 102 s for the first branch,
+223 s for the merge and 8 min 41 s in all.
 
 ## The choice of size
 
@@ -26,17 +27,18 @@ machine may lead another shard.
 | A fixed rate | It must suit the smallest machine, and would cost a large one most of its speed. |
 | The builder's signal, the leader's latency | The shard that suffers is another one than the sender's. |
 | Low thread priority | About half of the time is the kernel's and the tunnel's. |
-| **Space out pieces while the machine is over 75% busy** | Chosen. It needs no setting, and an idle machine sends at full speed. |
+| Space out pieces while the machine is over 75% busy | Built first. A comparison on two shards showed no long stall with it or without. |
+| **Start slowly, and speed up only while processors are spare, for compactions too** | Chosen |
 
-The comparison afterwards was small, and is not conclusive: two shards on three two-core machines at 730 writes/s, where idle p99 was
-itself 50 ms. Neither build showed the long stalls.
+The copy was only half of the cause. Twelve shards with the same crowding repeated a stall of 553 ms, and there a compaction was running at full speed.
+The seed's checkpoint flushes with the limiter lifted, the limiter kept 550 MB of credit from that, and the compaction that the flush set off spent it.
+Pacing also had a cost that we had not foreseen: a branch replica gave up on its neighbour when one file took over 5 s, so production sent a
+seed up to 2.2 times.
 
-| Three seeds in a row | Seconds | p99, ms | Slowest write, ms |
-| --- | --- | --- | --- |
-| Before | 28, 15, 12 | 30, 74, 53 | 77, 272, 118 |
-| After, from a restart | 59, 14, 13 | 92, 27, 24 | 266, 82, 100 |
-
-The 59 s is probably the cold compiler's work counting as load, which is a cost of this design.
+| First branch at 48 shards | Seconds | p99 against idle | Writes over 300 ms | Slowest, ms |
+| --- | --- | --- | --- | --- |
+| First run | 102 | 2.85 | 2,814 | 2,687 |
+| Second run | 157 | 1.26 | 155 | 807 |
 
 **Slow branch replicas copied everything twice.** The symptom was that a trivial `ALTER` on a branch took 6.5 s, though a rename did not. We
 first suspected the issuing of ids. It was the 5 s that a switch waits for a straggler plus 1 s for its digest, and the straggler was
@@ -47,12 +49,13 @@ slowed on purpose, it did not happen.
 **`merge status` lost a shard's rows.** The machine that replaced a destroyed one got its shadows in a snapshot, took the lead, and reported
 zero rows copied. It now counts them.
 
+**Losing a leader held writes for 1 to 4 s**, in both runs, against 0.4 s on one machine. There were two causes: [cold code](warming-followers.md) and
+[handshakes](handshakes-at-failover.md).
+
 ## Not explained, or not fixed
 
-- Losing a leader held writes for 1 to 3.5 s, against 0.4 s on one machine. The elections were not the cause: the logs show a new leader
-  within about a second of each fault's start, and mostly half of one. One stall of 2.7 s began with no fault at all, when a restarted replica took its
-  leadership back. So the likely cause is a leader whose write path is not compiled yet, on two cores that are also building or sending. The
-  times run from when a write was due, so they include the queue that forms meanwhile. Compiling that path on followers too is the next thing to try.
-- Loading slowed from 3.2 million rows a second to under 2. The machines with two replicas were short of processor, and on six machines the collector
+- The second run's merge took 426 s against 223, and had 2,970 writes over 300 ms where the first had under 62. The machines were others, and the
+  host took up to 27% from some.
+- In the first run, loading slowed from 3.2 million rows a second to under 2. The machines with two replicas were short of processor, and on six machines the collector
   stalled allocations, for up to 3 s. No such stall came after the load.
 - The leader builds slowest, since it also serves. See [quiet-builds.md](quiet-builds.md) for the hand-over that might mend that.
