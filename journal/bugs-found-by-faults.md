@@ -42,7 +42,7 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | Branch replicas kept up to 27 MB with no branch left | None: the check for leftovers | The files of the mirror's emptied spool went only at the next full flush, which an idle store never makes | An emptied log frees its files |
 | Small dropped tables stayed on an idle replica | The same check, in the short suite | They share files, and only a range of over 1 MB was compacted | A sweep compacts a family of up to 4 MB |
 | A lost leader held writes for up to 4.2 s | Any loss of a leader, at 48 shards | [The new one made some 165 TLS handshakes at once](handshakes-at-failover.md) | Production's nodes stay connected |
-| Commands took 3 to 20 s longer, and a healthy catalog node did not answer `status` for 4 minutes | None: the `tls` lane on a machine with a name server, which its nodes could not reach | The JDK's HTTPS server looks up each client's name before the handshake. We first blamed starved processors, until the delays proved to come in steps of 3 s. The machines of other runs had no name server. | Reverse look-ups are switched off |
+| Commands took 3 to 20 s longer, and a healthy catalog node did not answer `status` for 4 minutes | None: the `tls` lane on a machine with a name server, which its nodes could not reach | The JDK's HTTPS server looks up each client's name before the handshake. We first blamed starved processors, until the delays proved to come in steps of 3 s. The machines of other runs had no name server. | Reverse look-ups are switched off. The same 17 faults then took 5 minutes, not 13. |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
@@ -56,6 +56,13 @@ The [simulation](../docs/simulation.md) found one more, at seed 1072. A branch's
 recorded yet, and a merge request then opened a merge without it. The catalog now answers "unavailable" to a request while its branch is switching schema.
 At seed 1756 a swap rightly failed a commit, but the shard that had asked changed its leader before it heard why. The next one asked again, and
 the client was told that its transaction was lost. The deciding shard now keeps its last 1,000 refusals.
+
+Two findings are not mended, and their causes are not proven:
+
+- After a gateway's isolation healed, one write that it had caught ended 2.1 s after the others, and two writes waited 1.1 s for its row locks.
+  That fits the router's resend after 2 s, or a connection in TCP's back-off.
+- Four clean restarts of a leader held a write for 100 to 174 ms, seconds after the handover and during a merge. A build then shares the cores
+  with the restarted node's warm-up.
 
 ## In the checker
 
