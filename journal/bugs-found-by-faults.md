@@ -40,7 +40,7 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | `branch create` stood still for 4 minutes, with no error | A damaged copy of a seed on one branch replica | Both followers' copies had a bad block, the second most likely by way of the first. They waited for the leader to begin another seed, but it looked only at its own copy, which was sound. | The leader asks whether a majority can still get the seed |
 | A damaged store stayed on disk for good | Damaged tables on a branch replica | It was moved aside, and only the next damage deleted it | It is deleted once a snapshot replaces it |
 | Branch replicas kept up to 27 MB with no branch left | None: the check for leftovers | The files of the mirror's emptied spool went only at the next full flush, which an idle store never makes | An emptied log frees its files |
-| Small dropped tables stayed on an idle replica | The same check, in the short suite | They share files, and only a range of over 1 MB was compacted | A sweep compacts a family of up to 4 MB |
+| Small dropped tables stayed on an idle replica | The same check, in the short suite | They share files, and only a range of over 1 MB was compacted | A sweep compacts any range in a family of up to 4 MB |
 | A lost leader held writes for up to 4.2 s | Any loss of a leader, at 48 shards | [The new one made some 165 TLS handshakes at once](handshakes-at-failover.md) | Production's nodes stay connected |
 | Commands took 3 to 20 s longer, and a healthy catalog node did not answer `status` for 4 minutes | None: the `tls` lane on a machine with a name server, which its nodes could not reach | The JDK's HTTPS server looks up each client's name before the handshake. We first blamed starved processors, until the delays proved to come in steps of 3 s. The machines of other runs had no name server. | Reverse look-ups are switched off. The same 17 faults then took 5 minutes, not 13. |
 

@@ -24,6 +24,21 @@ There is no list of things to delete. A sweep notes which spaces are in use, flu
 earlier state, waits for older readers, and deletes every family and every gap between prefixes that it did not note. The
 same code removes a dropped table, a cancelled build, the unwanted part of an imported family and whatever a crash left.
 
+## Every flush must cover every family
+
+With no write-ahead log, a batch is whole after a crash only if all families are flushed together. RocksDB's atomic flush
+lists the families first, and may then wait for earlier flushes before it cuts their write buffers. A batch that writes to
+a family added during that wait becomes durable in part, with the Raft index that says it was applied. Three calls flush:
+
+| Call | What keeps it whole |
+| --- | --- |
+| A flush | No family is added while it runs |
+| A checkpoint | The same |
+| A manual compaction | It flushes only if a write buffer holds a key of its range. The range is dead, and its deletion is flushed first |
+
+Holding off new families for a compaction too would make a build's ingest wait for work that is paced at as little as 4 MB/s.
+`AtomicFlushTest` holds RocksDB in that wait.
+
 ## A write batch in key order
 
 Loading was bound by the shard's loop. A profile of loading one store put 28% of that thread in the write buffer's skip

@@ -65,7 +65,7 @@ final class RocksStore implements Store, Ledger.Listener {
     ledger = new Ledger(rocks, this);
     builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
-        new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushForSweep);
+        new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -160,16 +160,11 @@ final class RocksStore implements Store, Ledger.Listener {
     flushBy(rocks.families()::flush);
   }
 
-  private void flushForSweep() {
-    ChangeLog flushed = flushBy(rocks.families()::flushGently);
-    if (flushed.isEmpty()) {
-      // No later flush may come to take its last files.
-      rocks.purge(Space.LOG, flushed.trimmed());
-    }
+  private void flushGently() {
+    flushBy(rocks.families()::flushGently);
   }
 
-  /** Returns a state of the log that is now durable. */
-  private ChangeLog flushBy(Runnable flush) {
+  private void flushBy(Runnable flush) {
     paceCompaction();
     ChangeLog log = ledger.header().log();
     freedLogBytes = log.trimmedBytes();
@@ -177,7 +172,6 @@ final class RocksStore implements Store, Ledger.Listener {
     flush.run();
     // Only now can no restart come back to a log that holds them.
     rocks.deleteFiles(Space.LOG, log.trimmed());
-    return log;
   }
 
   private void paceCompaction() {

@@ -6,6 +6,8 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.store.build.Builder;
 import io.anabranch.store.build.Workers;
+import io.anabranch.store.log.ChangeLog;
+import io.anabranch.store.rocks.Garbage;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
@@ -21,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the disk of everything that the shape no longer uses: dropped trees, ended freezes, and
- * what a crash left behind. It finds them by elimination, so no list of garbage can go wrong.
+ * Frees the disk of everything that the shape no longer uses: dropped trees, ended freezes, an
+ * emptied log, and what a crash left behind. It finds them by elimination, so no list of garbage
+ * can go wrong.
  */
 final class Sweeper {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeper.class);
@@ -65,7 +68,12 @@ final class Sweeper {
 
   /** What was in use at one moment. Whatever was not can never be used again. */
   private record Census(
-      Set<Long> families, Set<Space> used, long nextSlot, Set<String> folders, List<View> views) {}
+      Set<Long> families,
+      Set<Space> used,
+      long nextSlot,
+      ChangeLog log,
+      Set<String> folders,
+      List<View> views) {}
 
   /** For the loop. */
   void request() {
@@ -84,7 +92,12 @@ final class Sweeper {
     ledger.staging().trees().values().forEach(spaces -> used.addAll(spaces.all()));
     Census census =
         new Census(
-            families, used, ledger.header().nextSlot(), builder.neededFolders(), rocks.openViews());
+            families,
+            used,
+            ledger.header().nextSlot(),
+            ledger.header().log(),
+            builder.neededFolders(),
+            rocks.openViews());
     workers
         .scheduler()
         .spawn("sweep", () -> sweep(census))
@@ -114,11 +127,7 @@ final class Sweeper {
       workers.scheduler().sleep(POLL);
     }
     Failpoints.reach("store.sweep");
-    workers.runChore(() -> {
-      census.families().stream()
-          .filter(family -> family != Space.LOG_FAMILY)
-          .forEach(family -> sweepFamily(census, family));
-    });
+    workers.runChore(() -> deleteUnused(census));
     if (!rocks.families().settled().containsAll(census.families())) {
       deleteOrphans();
     }
@@ -143,7 +152,19 @@ final class Sweeper {
     }
   }
 
-  private void sweepFamily(Census census, long family) {
+  private void deleteUnused(Census census) {
+    Garbage garbage = new Garbage(rocks);
+    census.families().stream()
+        .filter(family -> family != Space.LOG_FAMILY)
+        .forEach(family -> sweepFamily(census, family, garbage));
+    if (census.log().isEmpty()) {
+      // No later flush may come to take its last files.
+      garbage.add(Space.LOG, census.log().trimmed());
+    }
+    garbage.delete();
+  }
+
+  private void sweepFamily(Census census, long family, Garbage garbage) {
     TreeSet<Long> used =
         census.used().stream()
             .filter(space -> space.family() == family)
@@ -156,16 +177,11 @@ final class Sweeper {
     }
     used.add(shared ? census.nextSlot() : Long.MAX_VALUE);
     long from = shared ? Space.FIRST_FREE_SLOT : 0;
-    boolean deleted = false;
     for (long slot : used) {
       if (from < slot) {
-        deleted |= rocks.deleteSlots(family, from, slot);
+        garbage.addSlots(family, from, slot);
       }
       from = slot + 1;
-    }
-    if (deleted) {
-      // Small trees share files, which an idle store would otherwise never rewrite.
-      rocks.compactIfSmall(family);
     }
   }
 }

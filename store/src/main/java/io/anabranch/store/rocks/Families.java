@@ -142,19 +142,23 @@ public final class Families {
     rocks.run(_ -> rocks.throttle().lifted(this::flushGently));
   }
 
-  /**
-   * Flushes at the pace of compactions. A flush is atomic only over the families it names, so none
-   * may be added meanwhile.
-   */
+  /** Flushes at the pace of compactions. */
   public void flushGently() {
     rocks.run(db -> {
       try (FlushOptions options =
           new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
-        synchronized (this) {
-          db.flush(options, List.copyOf(handles.values()));
-        }
+        flushing(() -> db.flush(options, List.copyOf(handles.values())));
       }
     });
+  }
+
+  /**
+   * Runs a call that flushes, and adds no family meanwhile. A flush is atomic only over the
+   * families that it lists as it begins, and it may then wait long for earlier ones. A batch that
+   * wrote to a newer family would become durable in part.
+   */
+  synchronized void flushing(Failures.Action call) {
+    Failures.run(call);
   }
 
   void close() {

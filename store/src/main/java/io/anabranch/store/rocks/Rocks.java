@@ -45,17 +45,12 @@ public final class Rocks implements AutoCloseable {
     void run(RocksDB db) throws RocksDBException, IOException;
   }
 
-  private static final long WORTH_COMPACTING_BYTES = 1 << 20;
-  private static final long CHEAP_TO_COMPACT_BYTES = 4 << 20;
-
   private final ReadWriteLock lifetime = new ReentrantReadWriteLock();
   private final Set<View> views = ConcurrentHashMap.newKeySet();
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final ReadOptions latest = own(new ReadOptions());
   private final ReadOptions durable = own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
   private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
-  private final CompactRangeOptions compaction =
-      own(new CompactRangeOptions()).setExclusiveManualCompaction(false);
   private final Throttle throttle = new Throttle();
   private final Trash trash;
   private final RocksDB database;
@@ -188,6 +183,10 @@ public final class Rocks implements AutoCloseable {
     return unlogged;
   }
 
+  boolean repeatable() {
+    return repeatable;
+  }
+
   /** Reconsiders how fast unused files are deleted. Blocks. */
   public void paceDeletion() {
     run(_ -> trash.adjustPace());
@@ -264,7 +263,7 @@ public final class Rocks implements AutoCloseable {
     return size(space.family(), space.lowerBound(range), space.upperBound(range));
   }
 
-  private long size(long family, byte[] from, byte[] to) {
+  long size(long family, byte[] from, byte[] to) {
     return call(db -> repeatable ? measure(db, family, from, to) : estimate(db, family, from, to));
   }
 
@@ -312,62 +311,13 @@ public final class Rocks implements AutoCloseable {
             false));
   }
 
-  /**
-   * Deletes a run of slots that no view reads, and frees their disk if they are large. Returns
-   * whether they held anything. Blocks.
-   */
-  public boolean deleteSlots(long family, long fromSlot, long toSlot) {
-    byte[] from = Keys.of(fromSlot).array();
-    byte[] to = Keys.of(toSlot).array();
-    return call(db -> {
-      boolean held = deleteRange(db, family, from, to);
-      // Also when they held nothing, since a crash may have come between the two steps.
-      if (size(family, from, to) > WORTH_COMPACTING_BYTES) {
-        db.compactRange(families.handle(family), from, to, compaction);
-      }
-      return held;
-    });
-  }
-
-  /** Deletes a range and frees all of its disk, even from under open views. Blocks. */
-  public void purge(Space space, KeyRange range) {
-    byte[] from = space.lowerBound(range);
-    byte[] to = space.upperBound(range);
-    run(db -> {
-      if (deleteRange(db, space.family(), from, to) && !repeatable) {
-        db.compactRange(families.handle(space.family()), from, to, compaction);
-      }
-    });
-  }
-
-  private boolean deleteRange(RocksDB db, long family, byte[] from, byte[] to)
-      throws RocksDBException {
-    try (Scan scan = scan(db, family, from, to)) {
-      if (!scan.next()) {
-        return false;
-      }
-    }
-    db.deleteFilesInRanges(families.handle(family), List.of(from, to), false);
-    db.deleteRange(families.handle(family), unlogged, from, to);
-    return true;
-  }
-
-  /** Rewrites a family without its deleted rows, unless it is large. Blocks. */
-  public void compactIfSmall(long family) {
-    run(db -> {
-      ColumnFamilyHandle handle = families.handle(family);
-      if (!repeatable && db.getColumnFamilyMetaData(handle).size() <= CHEAP_TO_COMPACT_BYTES) {
-        db.compactRange(handle, null, null, compaction);
-      }
-    });
-  }
-
   /** Flushes, and links a consistent copy into a folder that does not exist yet. Blocks. */
   public void checkpoint(Path folder) {
     run(db -> {
       Folders.create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
       try (Checkpoint checkpoint = Checkpoint.create(db)) {
-        throttle.lifted(() -> checkpoint.createCheckpoint(folder.toString()));
+        throttle.lifted(
+            () -> families.flushing(() -> checkpoint.createCheckpoint(folder.toString())));
       }
     });
   }

@@ -7,4 +7,14 @@ public final class Compactions {
   public static void compact(Rocks rocks, long family) {
     rocks.run(db -> db.compactRange(rocks.families().handle(family)));
   }
+
+  /** Deletes a run of slots, and leaves the tombstone for the next flush. */
+  public static void deleteUncompacted(Rocks rocks, long family, long fromSlot, long toSlot) {
+    rocks.run(db ->
+        db.deleteRange(
+            rocks.families().handle(family),
+            rocks.unlogged(),
+            Keys.of(fromSlot).array(),
+            Keys.of(toSlot).array()));
+  }
 }

@@ -194,7 +194,7 @@ class TablesTest {
   void aDeletedNeighbourHidesNothing() {
     change(new SplittableRandom(1));
     rocks.families().flush();
-    rocks.deleteSlots(space.family(), 0, SLOT);
+    Compactions.deleteUncompacted(rocks, space.family(), 0, SLOT);
     rocks.families().flush();
     try (View view = rocks.view()) {
       assertThat(read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))

@@ -1,0 +1,109 @@
+package io.anabranch.store.rocks;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Ranges of keys that no view reads and nothing will write again, to be deleted together. */
+public final class Garbage {
+  private static final long WORTH_COMPACTING_BYTES = 1 << 20;
+  private static final long CHEAP_TO_COMPACT_BYTES = 4 << 20;
+
+  private record Range(long family, Bytes from, Bytes to) {}
+
+  private final Rocks rocks;
+  private final List<Range> ranges = new ArrayList<>();
+
+  public Garbage(Rocks rocks) {
+    this.rocks = rocks;
+  }
+
+  public void add(Space space, KeyRange range) {
+    ranges.add(
+        new Range(
+            space.family(),
+            Bytes.wrap(space.lowerBound(range)),
+            Bytes.wrap(space.upperBound(range))));
+  }
+
+  public void addSlots(long family, long fromSlot, long toSlot) {
+    ranges.add(new Range(family, Keys.of(fromSlot), Keys.of(toSlot)));
+  }
+
+  /** Deletes the ranges, and frees their disk where that is worth a compaction. Blocks. */
+  public void delete() {
+    rocks.run(db -> {
+      List<Range> worthwhile = new ArrayList<>();
+      for (Range range : ranges) {
+        boolean held = delete(db, range);
+        if (worthCompacting(db, range, held)) {
+          worthwhile.add(range);
+        }
+      }
+      if (!worthwhile.isEmpty()) {
+        compact(db, worthwhile);
+      }
+    });
+  }
+
+  /** Returns whether the range held anything. */
+  private boolean delete(RocksDB db, Range range) throws RocksDBException {
+    byte[] from = range.from().array();
+    byte[] to = range.to().array();
+    try (Scan scan = rocks.scan(db, range.family(), from, to)) {
+      if (!scan.next()) {
+        return false;
+      }
+    }
+    db.deleteFilesInRanges(handle(range), List.of(from, to), false);
+    db.deleteRange(handle(range), rocks.unlogged(), from, to);
+    return true;
+  }
+
+  /**
+   * An idle store rewrites no file by itself, so this is true if much is gained or little spent. A
+   * large range counts even if it held nothing, since a crash may have followed its deletion.
+   */
+  private boolean worthCompacting(RocksDB db, Range range, boolean held) {
+    if (rocks.repeatable()) {
+      return false;
+    }
+    long bytes = rocks.size(range.family(), range.from().array(), range.to().array());
+    return bytes > WORTH_COMPACTING_BYTES
+        || (held && db.getColumnFamilyMetaData(handle(range)).size() <= CHEAP_TO_COMPACT_BYTES);
+  }
+
+  /**
+   * RocksDB flushes first if a write buffer holds a key of the range, its end included. That flush
+   * would need {@link Families#flushing}, which is not to be held for a whole compaction. So the
+   * deletions are flushed here, and each compaction ends short of the live key at its range's end.
+   */
+  private void compact(RocksDB db, List<Range> deleted) throws RocksDBException {
+    rocks.families().flushGently();
+    try (var options = new CompactRangeOptions().setExclusiveManualCompaction(false)) {
+      for (Range range : deleted) {
+        db.compactRange(
+            handle(range), range.from().array(), justBelow(range.to().array()), options);
+      }
+    }
+  }
+
+  private static byte[] justBelow(byte[] key) {
+    byte[] below = Arrays.copyOf(key, key.length + Long.BYTES);
+    int at = below.length - 1;
+    while (below[at]-- == 0) {
+      at--;
+    }
+    return below;
+  }
+
+  private ColumnFamilyHandle handle(Range range) {
+    return rocks.families().handle(range.family());
+  }
+}
