@@ -65,6 +65,7 @@ final class Replica implements ShardHost, LocalShard {
   private volatile @Nullable Leader leader;
   private @Nullable ShardRole role;
   private @Nullable Applier applier;
+  private boolean holdsDamaged;
 
   Replica(
       ShardConfig config,
@@ -85,6 +86,7 @@ final class Replica implements ShardHost, LocalShard {
     this.disks = new DiskWatch(peers.size() + 1);
     this.folders = folders;
     this.store = folders.open();
+    this.holdsDamaged = folders.holdsDamaged();
     this.machine = new ShardMachine(this, folders);
   }
 
@@ -103,17 +105,6 @@ final class Replica implements ShardHost, LocalShard {
             config.preferredLeader(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
-    if (folders.holdsDamaged()) {
-      deleteDamagedOnceReplaced();
-    }
-  }
-
-  private void deleteDamagedOnceReplaced() {
-    if (raft().status().caughtUp() && store.appliedIndex() > 0) {
-      scheduler.offload(folders::deleteDamaged);
-    } else {
-      loop.schedule(DISK_WATCH_INTERVAL, this::deleteDamagedOnceReplaced);
-    }
   }
 
   private void watchDisk() {
@@ -123,6 +114,10 @@ final class Replica implements ShardHost, LocalShard {
     }
     if (raft != null && disks.isAboveFloor() && store.wedged()) {
       raft.rewind("its store stopped when the disk failed");
+    }
+    if (holdsDamaged && raft != null && raft.status().caughtUp() && store.appliedIndex() > 0) {
+      holdsDamaged = false;
+      scheduler.offload(folders::deleteDamaged);
     }
     loop.schedule(DISK_WATCH_INTERVAL, this::watchDisk);
   }

@@ -1,7 +1,6 @@
 package io.anabranch.shard;
 
 import io.anabranch.base.DurableFiles;
-import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.net.Done;
 import io.anabranch.store.Storage;
@@ -66,7 +65,11 @@ final class StoreFolders {
    * Deletes the store that was set aside. Until it is replaced, it may hold the only copy of rows.
    */
   Done deleteDamaged() {
-    Folders.delete(aside);
+    try {
+      DurableFiles.delete(aside);
+    } catch (IOException e) {
+      LOG.warn("Could not delete {}; the next start will try again", aside, e);
+    }
     return Done.DONE;
   }
 
