@@ -1,10 +1,10 @@
 package io.anabranch.shard.leader;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.Receipt;
 import io.anabranch.shard.state.ShardState;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 /**
  * The transactions that their gateways are done with. A link that heals delivers requests which
@@ -15,7 +15,8 @@ import java.util.SequencedMap;
 final class Finished {
   private static final int MAX_SLOTS = 20_000;
 
-  private final SequencedMap<TransactionId.Slot, Long> lastSequences = new LinkedHashMap<>();
+  private final Cache<TransactionId.Slot, Long> lastSequences =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_SLOTS).build();
 
   private final ShardState state;
 
@@ -25,15 +26,12 @@ final class Finished {
 
   void rolledBack(TransactionId id) {
     if (!contains(id)) {
-      lastSequences.putLast(id.slot(), id.sequence());
-    }
-    if (lastSequences.size() > MAX_SLOTS) {
-      lastSequences.pollFirstEntry();
+      lastSequences.put(id.slot(), id.sequence());
     }
   }
 
   boolean contains(TransactionId id) {
-    Long last = lastSequences.get(id.slot());
+    Long last = lastSequences.getIfPresent(id.slot());
     Receipt receipt = state.receipts().get(id.slot());
     return (last != null && last >= id.sequence())
         || (receipt != null && receipt.sequence() >= id.sequence());

@@ -1,9 +1,9 @@
 package io.anabranch.shard.leader;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.SqlException;
 import io.anabranch.protocol.sql.TransactionId;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 /**
  * Why the latest commits were refused. The shard that asked may change its leader before it hears
@@ -12,18 +12,16 @@ import java.util.SequencedMap;
 final class Refusals {
   private static final int MAX_KEPT = 1000;
 
-  private final SequencedMap<TransactionId, SqlException> reasons = new LinkedHashMap<>();
+  private final Cache<TransactionId, SqlException> reasons =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MAX_KEPT).build();
 
   void add(TransactionId id, SqlException reason) {
-    reasons.putIfAbsent(id, reason);
-    if (reasons.size() > MAX_KEPT) {
-      reasons.pollFirstEntry();
-    }
+    reasons.asMap().putIfAbsent(id, reason);
   }
 
   /** Returns the error for a transaction that is no longer here. */
   SqlException reasonFor(TransactionId id) {
-    SqlException reason = reasons.get(id);
+    SqlException reason = reasons.getIfPresent(id);
     return reason == null ? Transactions.lost() : reason;
   }
 }
