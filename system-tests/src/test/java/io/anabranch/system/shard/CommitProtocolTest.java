@@ -59,7 +59,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aStatementThatArrivesAfterItsTransactionHasEndedIsRefused() {
     var sent = new AtomicReference<Execute>();
-    Session watched = watching(sent);
+    Session watched = watching(Execute.class, sent::set);
     Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
     for (Consumer<Transaction> end :
         List.<Consumer<Transaction>>of(Transaction::commit, Transaction::rollback)) {
@@ -75,7 +75,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void theNextLeaderRefusesALateStatementOfACommittedTransaction() {
     var sent = new AtomicReference<Execute>();
-    Transaction transaction = watching(sent).begin();
+    Transaction transaction = watching(Execute.class, sent::set).begin();
     t.set(0, 1, "v", "v + 1").count(transaction);
     transaction.commit();
     shards.changeLeader(0);
@@ -90,17 +90,12 @@ class CommitProtocolTest extends ShardsTest {
     Router peer = shards.router(new NodeId("peer"), NodeKind.PRODUCTION_SHARD);
     var refusals = new ArrayList<Throwable>();
     Transaction transaction =
-        shards
-            .watchedGateway(
-                new NodeId("watched"),
-                request -> {
-                  if (request instanceof Commit commit) {
-                    refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit))));
-                    refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit.again()))));
-                  }
+        watching(
+                Commit.class,
+                commit -> {
+                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit))));
+                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit.again()))));
                 })
-            .database(Shards.DATABASE)
-            .session()
             .begin();
     t.set(0, 1, "v", "11").count(transaction);
     shards.alter("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v)");
@@ -115,7 +110,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aLateStatementThatBeginsItsTransactionAgainIsUndoneOnItsGatewaysWord() {
     var sent = new AtomicReference<Execute>();
-    Transaction transaction = watching(sent).begin();
+    Transaction transaction = watching(Execute.class, sent::set).begin();
     t.set(0, 1, "v", "v + 1").count(transaction);
     transaction.rollback();
     shards.changeLeader(0);
@@ -166,17 +161,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aNewGatewaysFirstWriteCarriesARecentIndexSoThatItCanBeRepeated() {
     var sent = new AtomicReference<Autocommit>();
-    Session fresh =
-        shards
-            .watchedGateway(
-                new NodeId("watched"),
-                request -> {
-                  if (request instanceof Autocommit autocommit) {
-                    sent.compareAndSet(null, autocommit);
-                  }
-                })
-            .database(Shards.DATABASE)
-            .session();
+    Session fresh = watching(Autocommit.class, request -> sent.compareAndSet(null, request));
     long before =
         shards
             .router(new NodeId("other"), NodeKind.PRODUCTION_GATEWAY)
@@ -542,14 +527,14 @@ class CommitProtocolTest extends ShardsTest {
     assertThat(t.get(0, 1).rows(session)).containsExactly("1|10");
   }
 
-  /** Returns a session whose latest statement in a transaction is kept. */
-  private Session watching(AtomicReference<Execute> sent) {
+  /** Returns a session whose requests of one type are shown to a watcher as they are sent. */
+  private <R> Session watching(Class<R> type, Consumer<R> watcher) {
     return shards
         .watchedGateway(
             new NodeId("watched"),
             request -> {
-              if (request instanceof Execute execute) {
-                sent.set(execute);
+              if (type.isInstance(request)) {
+                watcher.accept(type.cast(request));
               }
             })
         .database(Shards.DATABASE)
