@@ -1,6 +1,7 @@
 package io.anabranch.base;
 
 import com.google.common.base.Throwables;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -16,6 +17,16 @@ public final class Futures {
       Throwables.throwIfUnchecked(cause(e));
       throw e;
     }
+  }
+
+  /** Completes once all have ended, with the results of those that did not fail, in order. */
+  public static <T> CompletableFuture<List<T>> successes(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) ->
+            futures.stream()
+                .filter(future -> !future.isCompletedExceptionally())
+                .map(CompletableFuture::resultNow)
+                .toList());
   }
 
   /** Returns a failure without the wrappers that dependent futures put around it. */

@@ -1,5 +1,6 @@
 package io.anabranch.branching.feed;
 
+import io.anabranch.base.Futures;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -58,16 +59,10 @@ final class SeedSurvey implements AutoCloseable {
         peers.stream()
             .map(peer -> transport.call(peer, host.shard(), new AskStuck(id), TIMEOUT))
             .toList();
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> {
-          List<Boolean> stuck =
-              calls.stream()
-                  .filter(call -> !call.isCompletedExceptionally())
-                  .map(CompletableFuture::resultNow)
-                  .toList();
+    return Futures.successes(calls)
+        .thenAccept(stuck -> {
           int able = 1 + Collections.frequency(stuck, false);
           hopelessId = stuck.contains(true) && 2 * able <= peers.size() + 1 ? id : null;
-          return stuck;
         });
   }
 

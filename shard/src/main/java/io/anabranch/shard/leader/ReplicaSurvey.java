@@ -1,6 +1,7 @@
 package io.anabranch.shard.leader;
 
 import com.google.common.collect.Comparators;
+import io.anabranch.base.Futures;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.shard.leader.PeerRequests.Digests;
@@ -10,7 +11,6 @@ import io.anabranch.shard.state.TreeDigests.Digest;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -138,13 +138,11 @@ final class ReplicaSurvey {
       term.schedule(pause, () -> pollTrees(trees, ready, null, longer(pause)));
       return;
     }
-    var answers = new ArrayList<Possession>();
-    CompletableFuture<?>[] calls =
-        shard.peers().stream()
-            .map(peer -> ask(peer, new PeerRequests.HasTrees(trees)).thenAccept(answers::add))
-            .toArray(CompletableFuture<?>[]::new);
-    CompletableFuture.allOf(calls)
-        .whenComplete((_, _) -> {
+    Futures.successes(
+            shard.peers().stream()
+                .map(peer -> ask(peer, new PeerRequests.HasTrees(trees)))
+                .toList())
+        .thenAccept(answers -> {
           boolean enough = 1 + Collections.frequency(answers, Possession.READY) >= majority;
           long since = majoritySince == null ? term.nanos() : majoritySince;
           if (enough
