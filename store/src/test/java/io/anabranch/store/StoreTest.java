@@ -229,6 +229,18 @@ class StoreTest {
   }
 
   @Test
+  void smallTreesLeaveTheFilesThatTheyShareWithOneThatStays() {
+    replica.reshape(ALL);
+    replica.await(ALL.keySet());
+    load(3000);
+    long full = bytes(replica.folder);
+    replica.reshape(Map.of(ROOT, Tables.ROOT));
+    Replica.until(() -> bytes(replica.folder) < full * 0.6);
+    replica.crash();
+    Content.ofRoot(rows).check(replica.ask(s -> s.tree(ROOT, null)), "root");
+  }
+
+  @Test
   void anEmptiedLogLeavesTheDiskOfAnIdleStore() {
     replica.apply(batch -> {
       for (long position = 1; position <= 3000; position++) {
