@@ -47,6 +47,7 @@ final class Conversation implements AutoCloseable {
   private @Nullable Settings reported;
   private boolean skippingToSync;
   private boolean inBatch;
+  private boolean answerWaitsForNext;
 
   /**
    * A portal whose description waits for the Execute that follows it, which finds the newest schema
@@ -110,7 +111,10 @@ final class Conversation implements AutoCloseable {
       reported = settings;
     }
     output.begin('Z').int8(work.status().letter()).end();
-    output.flush();
+    if (!answerWaitsForNext) {
+      output.flush();
+    }
+    answerWaitsForNext = false;
   }
 
   @Override
@@ -150,7 +154,13 @@ final class Conversation implements AutoCloseable {
     objects.closePortal("");
     try (MemoryBudget.Account memory = session.services().memory().open()) {
       memory.reserve((long) text.length() * Limits.HEAP_PER_STATEMENT_BYTE, "a statement");
-      runAll(Parser.parse(text));
+      List<Parsed> statements = Parser.parse(text);
+      boolean wasIdle = work.isEmpty();
+      runAll(statements);
+      // Drivers send BEGIN with the first statement. If an outage caught a packet with only its
+      // answer, the statement's would wait for TCP's next retransmission, with its locks held.
+      boolean onlyBegan = wasIdle && statements.size() == 1 && !work.isEmpty();
+      answerWaitsForNext = onlyBegan && input.holdsWholeBatch();
     }
   }
 

@@ -53,6 +53,23 @@ public final class MessageReader implements AutoCloseable {
     return hasBuffered() && buffer[position] == type;
   }
 
+  /** Returns whether a Sync or a Query has arrived whole, with all before it. It never waits. */
+  public boolean holdsWholeBatch() {
+    ByteBuffer rest = ByteBuffer.wrap(buffer, position, limit - position);
+    while (rest.remaining() > Integer.BYTES) {
+      byte type = rest.get();
+      int length = rest.getInt() - Integer.BYTES;
+      if (length < 0 || length > rest.remaining()) {
+        return false;
+      }
+      if (type == 'S' || type == 'Q') {
+        return true;
+      }
+      rest.position(rest.position() + length);
+    }
+    return false;
+  }
+
   /** Waits until the next message has begun to arrive. The last one is no longer valid. */
   public void awaitMore() {
     fill(1);

@@ -9,6 +9,7 @@ import io.anabranch.gateway.limits.MessageRoom;
 import java.io.ByteArrayInputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class MessageReaderTest {
@@ -48,6 +49,25 @@ class MessageReaderTest {
     reader(message('B', LARGE)).next();
     reader(message('B', LARGE)).next();
     assertThat(reader(message('B', 60_000)).next().rest().remaining()).isEqualTo(60_000);
+  }
+
+  @Test
+  void aBatchIsHeldOnlyIfAnsweringItNeedsNoMoreInput() {
+    byte[] query = message('Q', 9);
+    assertThat(holdsBatch(message('B', 9), message('E', 5), message('S', 0))).isTrue();
+    assertThat(holdsBatch(query)).isTrue();
+    assertThat(holdsBatch()).isFalse();
+    assertThat(holdsBatch(message('B', 9), message('E', 5))).isFalse();
+    assertThat(holdsBatch(Arrays.copyOf(query, query.length - 1))).isFalse();
+    assertThat(holdsBatch(message('B', LARGE), message('S', 0))).isFalse();
+    assertThat(holdsBatch(new byte[] {'S', 0, 0, 0, 1})).isFalse();
+  }
+
+  private boolean holdsBatch(byte[]... afterBegin) {
+    MessageReader reader =
+        reader(message('Q', 6), com.google.common.primitives.Bytes.concat(afterBegin));
+    reader.next();
+    return reader.holdsWholeBatch();
   }
 
   private MessageReader reader(byte[]... messages) {
