@@ -24,6 +24,9 @@ public interface Scheduler {
    */
   double spareProcessors();
 
+  /** Returns the most of its time that a background thread should work: 1, unless writes stall. */
+  double backgroundShare();
+
   /** Starts a loop. A task that throws has broken an invariant and stops the process. */
   Loop loop(String name);
 

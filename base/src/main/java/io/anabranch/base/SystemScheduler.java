@@ -60,6 +60,11 @@ public final class SystemScheduler implements Scheduler {
   }
 
   @Override
+  public double backgroundShare() {
+    return Processors.backgroundShare();
+  }
+
+  @Override
   public Loop loop(String name) {
     return new ThreadLoop(name, singleThread(name), borrowed);
   }

@@ -147,6 +147,11 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
+  public double backgroundShare() {
+    return 1;
+  }
+
+  @Override
   public Loop loop(String loopName) {
     return new SimulatedLoop(loopName.startsWith("raft-disk"));
   }

@@ -2,11 +2,12 @@ package io.anabranch.store.build;
 
 import io.anabranch.base.Scheduler;
 import java.time.Duration;
+import java.util.function.DoubleSupplier;
 
 /**
  * The share of their time that builder threads may work. It settles where write latency is on
  * average at the tolerated ratio. Each report rests on few samples, so good and bad ones weigh
- * alike, and none weighs much.
+ * alike, and none weighs much. While this process stalls, the share is lower still.
  */
 final class Pace {
   private static final double TOLERATED_RATIO = 1.2;
@@ -22,25 +23,34 @@ final class Pace {
   private static final long REPORT_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Scheduler scheduler;
+  private final DoubleSupplier ceiling;
   private volatile double share = 1;
   private volatile long reportedAt;
 
   Pace(Scheduler scheduler) {
+    this(scheduler, scheduler::backgroundShare);
+  }
+
+  Pace(Scheduler scheduler, DoubleSupplier ceiling) {
     this.scheduler = scheduler;
+    this.ceiling = ceiling;
+    reportedAt = scheduler.nanos() - REPORT_LIFE_NANOS;
   }
 
   void report(double ratio) {
     double error = Math.clamp(Math.log(ratio / TOLERATED_RATIO), -LARGEST_ERROR, LARGEST_ERROR);
-    share = Math.clamp(share() - GAIN * error, LEAST_SHARE, 1);
+    share = Math.clamp((hasWrites() ? share : 1) - GAIN * error, LEAST_SHARE, 1);
     reportedAt = scheduler.nanos();
   }
 
   /** Returns how long to rest after working for a time. */
   long restNanos(long workedNanos) {
-    return (long) (workedNanos * (1 / share() - 1));
+    return hasWrites()
+        ? (long) (workedNanos * (1 / Math.min(share, ceiling.getAsDouble()) - 1))
+        : 0;
   }
 
-  private double share() {
-    return scheduler.nanos() - reportedAt > REPORT_LIFE_NANOS ? 1 : share;
+  private boolean hasWrites() {
+    return scheduler.nanos() - reportedAt < REPORT_LIFE_NANOS;
   }
 }

@@ -135,9 +135,7 @@ public final class Families {
     });
   }
 
-  /**
-   * Makes all writes durable, at full speed. It also hurries a gentle flush that is ahead of it.
-   */
+  /** Makes all writes durable, in a hurry. It also hurries a gentle flush that is ahead of it. */
   public void flush() {
     rocks.run(_ -> rocks.throttle().lifted(this::flushGently));
   }

@@ -38,6 +38,7 @@ public final class Throttle {
   private double presentWriteRate;
   private long wantedPerSecond = UNLIMITED;
   private long affordedPerSecond = UNLIMITED;
+  private long hurriedPerSecond = UNLIMITED;
   private int flushes;
 
   /** Returns the limiter, which the caller closes. */
@@ -56,6 +57,11 @@ public final class Throttle {
         WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - presentWriteRate);
     long needed = (long) (presentWriteRate * TIMES_WRITE_RATE_WHEN_BUSY);
     affordedPerSecond = spare.adjust(spareProcessors, Math.max(LEAST_WHEN_BUSY, needed));
+    hurriedPerSecond =
+        Math.clamp(
+            Math.max(needed, (long) (spareProcessors * BYTES_PER_PROCESSOR_SECOND)),
+            LEAST_BYTES_PER_SECOND,
+            UNLIMITED);
     count(0);
   }
 
@@ -67,7 +73,7 @@ public final class Throttle {
     count(0);
   }
 
-  /** Runs a flush at full speed, since somebody waits for it. */
+  /** Runs a flush as fast as the spare processors allow, since somebody waits for it. */
   void lifted(Failures.Action flush) {
     count(1);
     try {
@@ -80,6 +86,6 @@ public final class Throttle {
   private synchronized void count(int moreFlushes) {
     flushes += moreFlushes;
     limiter.setBytesPerSecond(
-        flushes > 0 ? UNLIMITED : Math.min(wantedPerSecond, affordedPerSecond));
+        flushes > 0 ? hurriedPerSecond : Math.min(wantedPerSecond, affordedPerSecond));
   }
 }

@@ -8,7 +8,18 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
-  private final Pace pace = new Pace(new SystemScheduler());
+  private double ceiling = 1;
+  private final Pace pace = new Pace(new SystemScheduler(), () -> ceiling);
+
+  @Test
+  void stallsSlowTheBuilderAtOnceButOnlyIfThereAreWrites() {
+    ceiling = 0.125;
+    assertThat(pace.restNanos(1000)).isZero();
+    pace.report(1);
+    assertThat(pace.restNanos(1000)).isEqualTo(7000);
+    ceiling = 1;
+    assertThat(pace.restNanos(1000)).isZero();
+  }
 
   @Test
   void noiseAroundTheUsualLatencyCostsLittleTime() {

@@ -57,9 +57,18 @@ class ThrottleTest {
   }
 
   @Test
-  void aFlushThatSomebodyAwaitsIsNeverSlowed() {
-    throttle.lifted(() -> assertThat(after(1, 0, BUSY)).isGreaterThan(1000 * MIB));
+  void aFlushThatSomebodyAwaitsTakesTheSpareProcessors() {
+    throttle.followWrites(0);
+    throttle.lifted(() -> {
+      assertThat(after(1, 0, IDLE)).isEqualTo(160 * MIB);
+      assertThat(after(1, 0, BUSY)).isEqualTo(16 * MIB);
+    });
     assertThat(throttle.limiter().getBytesPerSecond()).isEqualTo(4 * MIB);
+  }
+
+  @Test
+  void flushesKeepUpWithHeavyWritesOnABusyMachine() {
+    throttle.lifted(() -> assertThat(after(1, 20 * MIB, BUSY)).isGreaterThan(100 * MIB));
   }
 
   @Test
