@@ -250,6 +250,34 @@ class TcpTransportTest {
   }
 
   @Test
+  void aKeptConnectionIsMadeAgainWithNothingToSend() throws IOException {
+    var first = echoServer();
+    AddressBook.Entry address = addresses.get(SERVER);
+    client().keepConnected(SERVER, Lane.FOREGROUND);
+    awaitGreeting(first);
+    first.close();
+
+    var second =
+        new TcpTransport(
+            Credentials.read(folder.resolve("node0")),
+            new AddressBook(Map.of(SERVER, address), _ -> {}),
+            topology,
+            scheduler);
+    started.set(0, second);
+    assertThat(second.knownNodes()).doesNotContain(CLIENT);
+    second.listen(new InetSocketAddress(address.host(), address.port()));
+    awaitGreeting(second);
+  }
+
+  private void awaitGreeting(TcpTransport server) {
+    long start = scheduler.nanos();
+    while (!server.knownNodes().contains(CLIENT)) {
+      assertThat(Duration.ofNanos(scheduler.nanos() - start)).isLessThan(PATIENCE);
+      scheduler.sleep(Duration.ofMillis(10));
+    }
+  }
+
+  @Test
   void refusesAnotherKindOfNode() throws IOException {
     echoServer();
     var branch = start(CLIENT, NodeKind.BRANCH_GATEWAY, 1);
