@@ -57,12 +57,35 @@ recorded yet, and a merge request then opened a merge without it. The catalog no
 At seed 1756 a swap rightly failed a commit, but the shard that had asked changed its leader before it heard why. The next one asked again, and
 the client was told that its transaction was lost. The deciding shard now keeps its last 1,000 refusals.
 
-Two findings are not mended, and their causes are not proven:
+A review of the store found a way to lose rows that no fault had hit: [a checkpoint or a compaction could make half a batch durable](store-layout.md#every-flush-must-cover-every-family).
+And a merge [broke promise 2 under a processor quota](stalls-under-a-quota.md), which no lane has.
 
-- After a gateway's isolation healed, one write that it had caught ended 2.1 s after the others, and two writes waited 1.1 s for its row locks.
-  That fits the router's resend after 2 s, or a connection in TCP's back-off.
-- Four clean restarts of a leader held a write for 100 to 174 ms, seconds after the handover and during a merge. A build then shares the cores
-  with the restarted node's warm-up.
+### A write that ended 2 s after the others
+
+After a gateway's isolation healed, one write that it had caught ended 2.1 s late, and two others waited 1.1 s for its row locks. We suspected the
+router's resend after 2 s. Playing that one fault 135 times, with a trace of each slow call, showed the late writes again, and cleared the router:
+the shard had answered at once, and the transaction then sat idle. The latest ends fell at 6.5 to 7 s after the cut, where TCP's fifth retransmission does.
+
+JDBC sends `BEGIN` with the first statement, and the gateway answered it in a packet of its own. If the cut caught that packet or its acknowledgement,
+the statement's answer had to wait behind it. The two answers now go together. A first statement ended over 0.7 s after the rest in 6 of 90
+isolations before, and in none of 60 after. A client whose own packet is lost still keeps its locks until TCP repeats it.
+
+### Clean restarts on shared cores
+
+Restarts that hold a write for over 100 ms do so seconds after the handover, mostly as a merge begins to build. A scheduler trace of the `peak` lane, whose
+11 nodes share 16 cores with the clients, showed them 80% busy with the tracing, and about 90% at those moments. Compilers took three to five cores. Every write then takes about 25 ms,
+and the last in the queue for the hottest row waits for several. Each row below is two runs of 175 s with only restarts, two lanes at a time,
+without the writes that ending a run cut off.
+
+| | Median write between restarts, ms | p99 in a build during a restart | Longest write of a restart |
+| --- | --- | --- | --- |
+| `7117006` | 3.7, 4.0 | 59, 58 | 45 to 191 |
+| `60d2cb5` | 3.8, 4.2 | 68, 65 | 38 to 211 |
+| That, with two compiler threads a node | 5.2, 5.5 | 56, 48 | 35 to 144 |
+
+`7117006` had once played the whole lane on this machine with a median of 1.7 ms and no restart over 62 ms, so we had feared a slowdown in the code. It was
+the host. Fewer compiler threads trim the peak but keep code cold for longer, and we did not take them. Nor did we put them in the idle class, where a busy
+leader would never be compiled.
 
 ## In the checker
 

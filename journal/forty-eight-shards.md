@@ -57,7 +57,7 @@ zero rows copied. It now counts them.
 - The second run's merge took 426 s against 223, and had 2,970 writes over 300 ms where the first had under 62. The machines were others, and the
   host took up to 27% from some. On one quiet machine, three alternating runs put the newer code's merge 7% lower on 8 cores (1.70 to 1.78 million rows a
   second, against 1.85 to 1.97 at `5461dff`), and within the older code's range on two (0.46 to 0.52, against 0.47 to 0.62). So the code explains
-  little of it there, but that comparison has no crowded machine.
+  little of it there. Crowded machines that lose processor time [did repeat the slow writes](stalls-under-a-quota.md).
 - In the first run, loading slowed from 3.2 million rows a second to under 2. The machines with two replicas were short of processor, and on six machines the collector
   stalled allocations, for up to 3 s. No such stall came after the load.
 - The leader builds slowest, since it also serves. See [quiet-builds.md](quiet-builds.md) for the hand-over that might mend that.
