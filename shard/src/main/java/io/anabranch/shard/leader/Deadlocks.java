@@ -1,7 +1,10 @@
 package io.anabranch.shard.leader;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import io.anabranch.base.Futures;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.leader.PeerRequests.Waits;
 import io.anabranch.shard.leader.PeerRequests.WaitsFor;
@@ -51,11 +54,7 @@ final class Deadlocks {
         .thenCompose(first ->
             victims(first).isEmpty()
                 ? CompletableFuture.completedFuture(Set.<WaitsFor>of())
-                : survey()
-                    .thenApply(second -> {
-                      second.retainAll(first);
-                      return second;
-                    }))
+                : survey().thenApply(second -> Sets.intersection(first, second)))
         .thenAccept(lasting -> {
           surveying = false;
           victims(lasting)
@@ -71,14 +70,14 @@ final class Deadlocks {
 
   /** A shard that does not answer has no leader, and so no waits. */
   private CompletableFuture<Set<WaitsFor>> survey() {
-    var edges = new HashSet<WaitsFor>();
-    CompletableFuture<?>[] calls =
-        IntStream.range(0, term.shard().router().shardCount())
-            .mapToObj(shard ->
-                term.call(shard, new PeerRequests.ListWaits(), PATIENCE)
-                    .thenAccept(waits -> edges.addAll(waits.edges())))
-            .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(calls).handle((_, _) -> edges);
+    return Futures.successes(
+            IntStream.range(0, term.shard().router().shardCount())
+                .mapToObj(shard -> term.call(shard, new PeerRequests.ListWaits(), PATIENCE))
+                .toList())
+        .thenApply(answers ->
+            answers.stream()
+                .flatMap(waits -> waits.edges().stream())
+                .collect(ImmutableSet.toImmutableSet()));
   }
 
   private List<ShardTransaction> victims(Set<WaitsFor> edges) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.base.Futures;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Relay;
@@ -49,7 +50,6 @@ final class Introductions {
   }
 
   private static CompletableFuture<Void> whenAllEnd(Stream<CompletableFuture<Done>> calls) {
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null);
+    return Futures.successes(calls.toList()).thenRun(() -> {});
   }
 }

@@ -2,7 +2,6 @@ package io.anabranch.store.build;
 
 import io.anabranch.base.Scheduler;
 import java.time.Duration;
-import java.util.function.DoubleSupplier;
 
 /**
  * The share of their time that builder threads may work. It settles where write latency is on
@@ -23,17 +22,11 @@ final class Pace {
   private static final long REPORT_LIFE_NANOS = Duration.ofSeconds(2).toNanos();
 
   private final Scheduler scheduler;
-  private final DoubleSupplier ceiling;
   private volatile double share = 1;
   private volatile long reportedAt;
 
   Pace(Scheduler scheduler) {
-    this(scheduler, scheduler::backgroundShare);
-  }
-
-  Pace(Scheduler scheduler, DoubleSupplier ceiling) {
     this.scheduler = scheduler;
-    this.ceiling = ceiling;
     reportedAt = scheduler.nanos() - REPORT_LIFE_NANOS;
   }
 
@@ -43,11 +36,9 @@ final class Pace {
     reportedAt = scheduler.nanos();
   }
 
-  /** Returns how long to rest after working for a time. */
-  long restNanos(long workedNanos) {
-    return hasWrites()
-        ? (long) (workedNanos * (1 / Math.min(share, ceiling.getAsDouble()) - 1))
-        : 0;
+  /** Returns how long to rest after working for a time, at no more than the given share. */
+  long restNanos(long workedNanos, double ceiling) {
+    return hasWrites() ? (long) (workedNanos * (1 / Math.min(share, ceiling) - 1)) : 0;
   }
 
   private boolean hasWrites() {

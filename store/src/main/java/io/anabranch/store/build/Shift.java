@@ -51,7 +51,7 @@ final class Shift {
   private void takeBreak() {
     requireWanted.run();
     long now = scheduler.nanos();
-    owedNanos += pace.restNanos(now - workingSince);
+    owedNanos += pace.restNanos(now - workingSince, scheduler.backgroundShare());
     workingSince = now;
     if (owedNanos >= SHORTEST_REST_NANOS) {
       LockSupport.parkNanos(Math.min(owedNanos, LONGEST_REST_NANOS));

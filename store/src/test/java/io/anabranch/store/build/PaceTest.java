@@ -8,17 +8,14 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
-  private double ceiling = 1;
-  private final Pace pace = new Pace(new SystemScheduler(), () -> ceiling);
+  private final Pace pace = new Pace(new SystemScheduler());
 
   @Test
   void stallsSlowTheBuilderAtOnceButOnlyIfThereAreWrites() {
-    ceiling = 0.125;
-    assertThat(pace.restNanos(1000)).isZero();
+    assertThat(pace.restNanos(1000, 0.125)).isZero();
     pace.report(1);
-    assertThat(pace.restNanos(1000)).isEqualTo(7000);
-    ceiling = 1;
-    assertThat(pace.restNanos(1000)).isZero();
+    assertThat(pace.restNanos(1000, 0.125)).isEqualTo(7000);
+    assertThat(pace.restNanos(1000, 1)).isZero();
   }
 
   @Test
@@ -27,7 +24,7 @@ class PaceTest {
     long rest = 0;
     for (int i = 0; i < 1000; i++) {
       pace.report(Math.exp(random.nextGaussian(0, 0.5)));
-      rest += pace.restNanos(1000);
+      rest += pace.restNanos(1000, 1);
     }
     assertThat(rest).isLessThan(1000 * 1000 / 10);
   }
@@ -37,10 +34,10 @@ class PaceTest {
     for (int i = 0; i < 20; i++) {
       pace.report(100);
     }
-    assertThat(pace.restNanos(1000)).isBetween(1500L, 2000L);
+    assertThat(pace.restNanos(1000, 1)).isBetween(1500L, 2000L);
     for (int i = 0; i < 40; i++) {
       pace.report(1);
     }
-    assertThat(pace.restNanos(1000)).isZero();
+    assertThat(pace.restNanos(1000, 1)).isZero();
   }
 }
