@@ -137,7 +137,7 @@ public final class Families {
 
   /** Makes all writes durable, in a hurry. It also hurries a gentle flush that is ahead of it. */
   public void flush() {
-    rocks.run(_ -> rocks.throttle().lifted(this::flushGently));
+    rocks.run(_ -> rocks.throttle().hurry(this::flushGently));
   }
 
   /** Flushes at the pace of compactions. */

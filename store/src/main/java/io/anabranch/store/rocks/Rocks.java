@@ -316,7 +316,7 @@ public final class Rocks implements AutoCloseable {
     run(db -> {
       Folders.create(Objects.requireNonNull(folder.toAbsolutePath().getParent()));
       try (Checkpoint checkpoint = Checkpoint.create(db)) {
-        throttle.lifted(
+        throttle.hurry(
             () -> families.flushing(() -> checkpoint.createCheckpoint(folder.toString())));
       }
     });

@@ -43,11 +43,25 @@ class ThrottleTest {
   }
 
   @Test
-  void compactionsKeepUpWithHeavyWritesOnABusyMachine() {
-    throttle.followWrites(150.0 * KIB);
-    after(5, 150 * KIB, BUSY);
-    throttle.followWrites(20.0 * MIB);
-    assertThat(after(5, 20 * MIB, BUSY)).isGreaterThan(300 * MIB);
+  void compactionsKeepUpWithHeavyWritesOnABusyMachine(@TempDir Path folder) {
+    try (var tuning = new Tuning(8 * MIB, 64 * MIB, false);
+        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
+      Throttle used = rocks.throttle();
+      for (int step = 0; step < 75; step++) {
+        write(rocks, 1);
+        rocks.families().flushGently();
+        used.written(4 * MIB);
+        used.followLoad(BUSY);
+      }
+      assertThat(used.limiter().getBytesPerSecond()).isGreaterThan(300 * MIB);
+    }
+  }
+
+  @Test
+  void aShortFlushOnABusyMachineIsGentleEvenAfterALongOne() {
+    throttle.hurry(() -> assertThat(after(20, 800 * KIB, BUSY)).isEqualTo(16 * MIB));
+    after(15, 800 * KIB, BUSY);
+    throttle.hurry(() -> assertThat(after(1, 800 * KIB, BUSY)).isBetween(4 * MIB, 6 * MIB));
   }
 
   @Test
@@ -59,16 +73,16 @@ class ThrottleTest {
   @Test
   void aFlushThatSomebodyAwaitsTakesTheSpareProcessors() {
     throttle.followWrites(0);
-    throttle.lifted(() -> {
+    throttle.hurry(() -> {
       assertThat(after(1, 0, IDLE)).isEqualTo(160 * MIB);
-      assertThat(after(1, 0, BUSY)).isEqualTo(16 * MIB);
+      assertThat(after(16, 0, BUSY)).isEqualTo(16 * MIB);
     });
     assertThat(throttle.limiter().getBytesPerSecond()).isEqualTo(4 * MIB);
   }
 
   @Test
   void flushesKeepUpWithHeavyWritesOnABusyMachine() {
-    throttle.lifted(() -> assertThat(after(1, 20 * MIB, BUSY)).isGreaterThan(100 * MIB));
+    throttle.hurry(() -> assertThat(after(15, 20 * MIB, BUSY)).isGreaterThan(300 * MIB));
   }
 
   @Test
