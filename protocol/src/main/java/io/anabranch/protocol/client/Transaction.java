@@ -1,8 +1,10 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
@@ -23,6 +25,8 @@ import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +57,7 @@ public final class Transaction {
     long token;
     int lastSent;
     int keepThrough;
+    long lockWaitNanos;
 
     /** The first step that wrote or locked something, or none. */
     int firstEffect = Integer.MAX_VALUE;
@@ -118,7 +123,7 @@ public final class Transaction {
   /** Undoes the statements since a savepoint, and frees their locks. */
   public void rollbackTo(int mark) {
     int number = ++steps;
-    var calls = new ArrayList<CompletableFuture<?>>();
+    var calls = new ArrayList<CompletableFuture<Done>>();
     parts.forEach((shard, part) -> {
       if (part.lastSent > mark) {
         part.keepThrough = Math.min(part.keepThrough, mark);
@@ -157,9 +162,19 @@ public final class Transaction {
     end(true);
   }
 
+  /**
+   * The decider passes its rows on two Raft rounds before the others do, so it is the shard where
+   * locks are wanted most. If none is, the shards take turns, which spreads the work.
+   */
+  private Participant decider(List<Participant> participants) {
+    var inTurn = new ArrayList<>(participants);
+    Collections.rotate(inTurn, (int) -(id.sequence() % inTurn.size()));
+    return Collections.max(
+        inTurn, Comparator.comparingLong(participant -> join(participant.shard()).lockWaitNanos));
+  }
+
   private void commit(List<Participant> participants) {
-    // Taking turns spreads the work of deciding, which would otherwise fall on the low shards.
-    Participant decider = participants.get((int) (id.sequence() % participants.size()));
+    Participant decider = decider(participants);
     List<Participant> others =
         participants.stream().filter(other -> other.shard() != decider.shard()).toList();
     Duration patience = Router.PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(rowsAffected));
@@ -184,7 +199,7 @@ public final class Transaction {
       return;
     }
     ended = true;
-    var calls = new ArrayList<CompletableFuture<?>>();
+    var calls = new ArrayList<CompletableFuture<Done>>();
     for (int shard : List.copyOf(parts.keySet())) {
       calls.add(cluster.router().call(shard, new Rollback(id)));
       leave(shard);
@@ -234,6 +249,7 @@ public final class Transaction {
     Page page = session.database().pageOf(shard, answer.reply());
     Part part = join(shard);
     part.token = answer.token();
+    part.lockWaitNanos = answer.lockWaitNanos();
     rowsAffected += page.count();
     part.keepThrough = request.step().number();
     if (page.count() > 0) {
@@ -277,13 +293,10 @@ public final class Transaction {
     cluster.keepAlives().remove(new KeepAlives.Place(shard, null), id);
   }
 
-  private void awaitUndoing(List<CompletableFuture<?>> calls) {
+  private void awaitUndoing(List<CompletableFuture<Done>> calls) {
     if (!calls.isEmpty()) {
-      CompletableFuture<?> undone =
-          CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-              .exceptionally(_ -> null);
       CompletableFuture<Void> timer = cluster.scheduler().after(UNDO_WAIT);
-      cluster.scheduler().await(CompletableFuture.anyOf(undone, timer));
+      cluster.scheduler().await(CompletableFuture.anyOf(Futures.successes(calls), timer));
       timer.cancel(false);
     }
   }

@@ -65,8 +65,12 @@ public final class StatementRequests {
   /** Asks where a shard stands, for a gateway that has not heard from it lately. */
   public record ReadSeen() implements Request<Seen> {}
 
-  /** A reply, the transaction's token, and the position if the statement committed. */
-  public record Answer(Reply reply, long token, long position, Seen seen) {}
+  /**
+   * A reply, the transaction's token, and the position if the statement committed.
+   *
+   * @param lockWaitNanos how long an open transaction has waited for locks on this shard so far
+   */
+  public record Answer(Reply reply, long token, long lockWaitNanos, long position, Seen seen) {}
 
   /** Reads without locks, from one snapshot. */
   public record Query(Step step, Statement statement) implements Request<Reply> {}

@@ -211,12 +211,14 @@ final class RunningStatement {
   }
 
   private void awaitLock(LockKey key, Runnable then) {
+    long since = term.nanos();
     transactions
         .locks()
         .await(
             transaction,
             key,
             () -> {
+              transaction.lockWaitNanos += term.nanos() - since;
               cancelLockTimer();
               guarded(then);
             });

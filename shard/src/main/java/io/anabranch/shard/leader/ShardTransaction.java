@@ -55,6 +55,7 @@ final class ShardTransaction {
   int step;
   int highestLockStep;
   int idleTicks;
+  long lockWaitNanos;
 
   /** What the log holds of it, whether it has finished a step since, and how long ago. */
   Saves.@Nullable Copy copy;

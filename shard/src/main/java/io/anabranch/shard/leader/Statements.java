@@ -60,11 +60,11 @@ final class Statements {
     Receipt receipt = term.state().receiptOf(id);
     if (receipt != null) {
       return CompletableFuture.completedFuture(
-          answer(Objects.requireNonNull(receipt.reply()), 0, receipt.position()));
+          answer(Objects.requireNonNull(receipt.reply()), receipt.position()));
     }
     if (term.state().mayHaveForgotten(id, request.seen().logIndex())) {
       return CompletableFuture.completedFuture(
-          answer(new Reply.Forgotten(), 0, StatementRequests.NO_POSITION));
+          answer(new Reply.Forgotten(), StatementRequests.NO_POSITION));
     }
     ShardTransaction transaction = transactions.begin(id, request.statement().database(), true);
     transaction.step = 1;
@@ -105,7 +105,12 @@ final class Statements {
                 return whenTrue(transaction, !wrote)
                     .thenCompose(_ -> succession.stepFinished(transaction))
                     .thenApply(_ ->
-                        answer(reply, transaction.lineage.token, StatementRequests.NO_POSITION));
+                        new Answer(
+                            reply,
+                            transaction.lineage.token,
+                            transaction.lockWaitNanos,
+                            StatementRequests.NO_POSITION,
+                            cuts.seen()));
               });
     }
     return attach(transaction);
@@ -152,7 +157,7 @@ final class Statements {
     for (ShardTransaction transaction : transactions.all()) {
       CompletableFuture<Answer> caller = transaction.caller;
       if (caller != null && !caller.isDone() && ++transaction.callerTicks > CALLER_TICKS) {
-        caller.complete(answer(new Reply.Running(), 0, StatementRequests.NO_POSITION));
+        caller.complete(answer(new Reply.Running(), StatementRequests.NO_POSITION));
       }
       if (transaction.stage != Stage.OPEN) {
         continue;
@@ -178,7 +183,7 @@ final class Statements {
       ShardTransaction transaction, Reply reply, long version) {
     return committer
         .commit(transaction, loggable(reply), List.of())
-        .thenApply(position -> answer(reply, 0, position))
+        .thenApply(position -> answer(reply, position))
         .exceptionallyCompose(failure -> {
           if (!(Futures.cause(failure) instanceof SqlException refusal)
               || transaction.stage != Stage.COMMITTING) {
@@ -212,7 +217,7 @@ final class Statements {
                 : CompletableFuture.completedFuture(0L))
         .thenApply(_ -> {
           transactions.end(transaction);
-          return answer(reply, 0, StatementRequests.NO_POSITION);
+          return answer(reply, StatementRequests.NO_POSITION);
         });
   }
 
@@ -246,7 +251,7 @@ final class Statements {
     return caller;
   }
 
-  private Answer answer(Reply reply, long token, long position) {
-    return new Answer(reply, token, position, cuts.seen());
+  private Answer answer(Reply reply, long position) {
+    return new Answer(reply, 0, 0, position, cuts.seen());
   }
 }

@@ -16,6 +16,7 @@ import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Commit;
+import io.anabranch.protocol.sql.StatementRequests.CommitPair;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.raft.RaftStatus;
@@ -357,6 +358,26 @@ class CommitProtocolTest extends ShardsTest {
     assertThat(t.get(0, 2).rows(session)).containsExactly("2|21");
     shards.heal();
     assertThat(stateOf(abandoned::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void theShardWhereATransactionWaitedForALockDecides() {
+    var deciders = new ArrayList<Integer>();
+    Session watched = watching(CommitPair.class, commit -> deciders.add(commit.decider()));
+    List<Integer> contended = List.of(0, 0, 1, 1);
+    for (int hot : contended) {
+      Transaction holder = session.begin();
+      t.lock(hot, 1).count(holder);
+      Transaction waiter = watched.begin();
+      t.set(1 - hot, 1, "v", "v + 1").count(waiter);
+      var waiting = shards.spawn(() -> t.set(hot, 1, "v", "v + 1").count(waiter));
+      untilWaiting(hot, 1);
+      holder.rollback();
+      waiting.join();
+      waiter.commit();
+    }
+
+    assertThat(deciders).isEqualTo(contended);
   }
 
   @Test
