@@ -10,6 +10,8 @@ import java.util.Optional;
 final class Session implements AutoCloseable {
   static final String SUCCESS = "00000";
 
+  private static final int TRIES = 3;
+
   private final Connection connection;
 
   Session(Connection connection) {
@@ -28,11 +30,20 @@ final class Session implements AutoCloseable {
 
   void execute(String... statements) {
     for (String sql : statements) {
-      try (var statement = connection.createStatement()) {
-        statement.execute(sql);
-      } catch (SQLException e) {
+      execute(sql, TRIES);
+    }
+  }
+
+  /** A starved leader is replaced, and its open transactions are to be run again. */
+  private void execute(String sql, int tries) {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      boolean lost = "40001".equals(e.getSQLState()) && e.toString().contains("a shard lost it");
+      if (!lost || tries == 1) {
         throw new AssertionError(sql + " gave " + e.getSQLState(), e);
       }
+      execute(sql, tries - 1);
     }
   }
 
