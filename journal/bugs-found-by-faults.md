@@ -70,12 +70,10 @@ JDBC sends `BEGIN` with the first statement, and the gateway answered it in a pa
 the statement's answer had to wait behind it. The two answers now go together. A first statement ended over 0.7 s after the rest in 6 of 90
 isolations before, and in none of 60 after. A client whose own packet is lost still keeps its locks until TCP repeats it.
 
-### Not mended: short builds on busy machines
+### Short builds on busy machines
 
-On separate machines, `60d2cb5` held 13 writes for 304 to 381 ms. The hosts were quiet, and 11 of them began within about a second of a merge's build, so we
-take the merge for the cause. Each machine had four replicas on four cores, three of which were in use. Such a build is over in about a second, before
-the leader's reports can slow it, and its flush is too small for a limit on bytes to matter. Our guess is that all replicas of a node flush, build and catch up at
-once. Starting them one after another while no processor is spare has not been tried.
+On separate machines, `60d2cb5` held 13 writes for 304 to 381 ms, and 11 of them began within about a second of a merge's build.
+[Short builds](short-builds.md) has the causes and what was tried.
 
 ### Clean restarts on shared cores
 

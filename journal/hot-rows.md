@@ -34,6 +34,24 @@ undo, because the log is ordered: if a commit is lost, every later proposal of t
 Commits of more than 64 rows keep their locks to the end, which spares a load a second map of all
 its rows.
 
+## Across shards
+
+Only the deciding shard passes its rows on at the proposal. The others hold theirs through the decision and one more round. Shards took turns at deciding, so a hot
+row was held the long way in half of its two-shard transactions. Now the shard where the transaction waited longest for locks decides.
+
+| Option | Verdict |
+| --- | --- |
+| The shard that was locked first | The hot row need not be the first. |
+| The shard whose statement took longest, as the gateway sees it | Needs no new field, but noise would choose when nobody waits. |
+| **The shard reports its lock waits** | Chosen. Without waits, shards still take turns. |
+
+Eight pgbench clients moved money from one row to a random other, on four shards of three replicas on one 32-core virtual machine, for 10 s after 20 s of warm-up.
+In alternating runs, `3eda74c` did 181, 283 and 206 transactions a second, and `b9e681f` 215, 256 and 272. One run side by side gave 138 and 146. The ranges overlap, so
+**the gain is not proven**. We kept it for the round that it saves.
+
+We had expected two rounds. But a statement in a transaction that has read a proposed row answers only once that row is applied, so the next holder waits out one of them. Answering
+at once would show a value that may never commit.
+
 ## A bug that it caused
 
 An update of the primary key did not lock the unique values that the row kept. While its commit was
