@@ -30,11 +30,11 @@ final class Session implements AutoCloseable {
 
   void execute(String... statements) {
     for (String sql : statements) {
-      execute(sql, TRIES);
+      execute(sql, sql.contains(";") ? TRIES : 1);
     }
   }
 
-  /** A starved leader is replaced, and its open transactions are to be run again. */
+  /** Several statements in one string are a transaction, which a starved leader takes with it. */
   private void execute(String sql, int tries) {
     try (var statement = connection.createStatement()) {
       statement.execute(sql);
