@@ -82,7 +82,10 @@ class ThrottleTest {
 
   @Test
   void flushesKeepUpWithHeavyWritesOnABusyMachine() {
-    throttle.hurry(() -> assertThat(after(15, 20 * MIB, BUSY)).isGreaterThan(300 * MIB));
+    throttle.hurry(() -> {
+      assertThat(after(1, 20 * MIB, BUSY)).isGreaterThan(30 * MIB);
+      assertThat(after(14, 20 * MIB, BUSY)).isGreaterThan(300 * MIB);
+    });
   }
 
   @Test
