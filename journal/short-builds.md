@@ -23,7 +23,7 @@ Writes alone took about 1.6 cores of a node's three. For the second of a build, 
 The node's throughput fell from 3,200 writes/s to about 2,000, and the median went from 10 ms to 40. A transfer holds the hottest row for about eight trips, and up to seven
 clients wait behind it. That turns 40 ms into 300.
 
-We had guessed that the flush was too small for a limit on bytes to matter, and that the replicas should build one after another. Both were wrong. RocksDB has one
+We had guessed that the flush was too small for a limit on bytes to matter, and that the replicas should build one after another. The first was wrong, and we did not try the second. RocksDB has one
 flush thread for the node, so the flushes already took turns, and each ran at the least rate that a busy machine allowed: 16 MB/s, or 20 times the write rate. That
 rate is meant for a large store that must not fall behind. A small one spent it in a burst.
 
@@ -60,8 +60,8 @@ told that apart from the hosts.
 
 ## What it does not mend
 
-The longest writes. On two cores the node that leads two shards is saturated now and then with no build at all, and the queue for the hottest row passes 300 ms. Only a cheaper write would
-help, and its profile is flat: a sixth in seeks, an eighth in the log's writes and syncs, and no other part above a tenth. [A better choice of decider](hot-rows.md#across-shards) shortens that queue a little.
+The longest writes. On two cores the node that leads two shards is saturated now and then with no build at all, and the queue for the hottest row passes 300 ms. Outside builds the longest write was worse after the change in both runs, and we do not know why. A cheaper write would
+help, but its profile is flat: a sixth in seeks, an eighth in the log's writes and syncs, and no other part above a tenth. [A better choice of decider](hot-rows.md#across-shards) should shorten that queue, though we could not prove it.
 
 The JDK reports the load of the whole machine, or of a cgroup's processors. A node that is only pinned, as with `taskset`, may think that it has room when its own cores are full. The other
 options were measured so, and the chosen one in cpusets.
