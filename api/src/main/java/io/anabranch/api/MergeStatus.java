@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import io.anabranch.base.WireTag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,16 +30,27 @@ public record MergeStatus(
     @Nullable Problem problem) {
   /** The states of a merge. */
   public enum State {
+    @WireTag(0x0fc164)
     REQUESTED,
+    @WireTag(0xc9426f)
     APPROVED,
+    @WireTag(0x406c1e)
     QUEUED,
+    @WireTag(0x38ef37)
     BUILDING,
+    @WireTag(0xc2e2cf)
     VERIFYING,
+    @WireTag(0x066f91)
     READY,
+    @WireTag(0xbee587)
     BLOCKED,
+    @WireTag(0xd3d2f4)
     SWAPPING,
+    @WireTag(0x112671)
     MERGED,
+    @WireTag(0x0066e5)
     CANCELLED,
+    @WireTag(0xb5848a)
     REFUSED
   }
 

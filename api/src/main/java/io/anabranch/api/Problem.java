@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import io.anabranch.base.WireTag;
 import java.util.List;
 
 /** Why a request or an operation did not succeed: the body of every error answer. */
@@ -7,15 +8,23 @@ public record Problem(
     Kind kind, String message, List<Diff.Conflict> conflicts, List<Misfits.Misfit> misfits) {
   /** The kinds of failure, with their HTTP status. */
   public enum Kind {
+    @WireTag(0xe55f1d)
     BAD_REQUEST(400),
+    @WireTag(0x50391e)
     UNAUTHENTICATED(401),
+    @WireTag(0x3ee344)
     FORBIDDEN(403),
+    @WireTag(0xa2dd05)
     NOT_FOUND(404),
+    @WireTag(0x91b225)
     ALREADY_EXISTS(409),
     /** A conflict, misfit rows, a missing approval, or a state that does not allow the request. */
+    @WireTag(0xb5848a)
     REFUSED(409),
+    @WireTag(0x4e0f05)
     FAILED(500),
     /** No catalog leader or shard answered. The request may be repeated. */
+    @WireTag(0xb3d95c)
     UNAVAILABLE(503);
     private final int status;
 

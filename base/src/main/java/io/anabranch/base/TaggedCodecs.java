@@ -1,7 +1,6 @@
 package io.anabranch.base;
 
-import com.google.common.hash.Hashing;
-import java.nio.charset.StandardCharsets;
+import java.lang.reflect.AnnotatedElement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,9 +8,10 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Codecs for enums and sealed interfaces, which tag each choice with a hash of its name. */
+/** Codecs for enums and sealed interfaces, which write each choice as its {@link WireTag}. */
 final class TaggedCodecs {
   private static final int TAG_BYTES = 3;
+  private static final int MAX_TAG = (1 << 8 * TAG_BYTES) - 1;
 
   private TaggedCodecs() {}
 
@@ -20,16 +20,12 @@ final class TaggedCodecs {
         new Tags<Object>(
             type,
             List.of((Object[]) type.getEnumConstants()),
-            constant -> ((Enum<?>) constant).name());
+            constant -> fieldOf((Enum<?>) constant));
     return Codecs.from(Object.class, tags::write, tags::read);
   }
 
   static Codec ofSealed(Class<?> type) {
-    var tags =
-        new Tags<Class<?>>(
-            type,
-            leaves(type).distinct().toList(),
-            leaf -> leaf.getName().substring(leaf.getPackageName().length()));
+    var tags = new Tags<Class<?>>(type, leaves(type).distinct().toList(), leaf -> leaf);
     return Codecs.from(
         Object.class,
         (out, value) -> {
@@ -39,6 +35,14 @@ final class TaggedCodecs {
           Codecs.of(leaf).write(out, value);
         },
         in -> Objects.requireNonNull(Codecs.of(tags.read(in)).read(in)));
+  }
+
+  private static AnnotatedElement fieldOf(Enum<?> constant) {
+    try {
+      return constant.getDeclaringClass().getField(constant.name());
+    } catch (NoSuchFieldException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static Stream<Class<?>> leaves(Class<?> type) {
@@ -52,21 +56,34 @@ final class TaggedCodecs {
     private final Map<T, Integer> tags = new HashMap<>();
     private final Map<Integer, T> choices = new HashMap<>();
 
-    Tags(Class<?> type, List<T> all, Function<T, String> name) {
+    Tags(Class<?> type, List<T> all, Function<T, AnnotatedElement> declaration) {
       this.type = type;
       for (T choice : all) {
-        int tag =
-            Hashing.murmur3_32_fixed()
-                    .hashString(name.apply(choice), StandardCharsets.UTF_8)
-                    .asInt()
-                >>> (32 - 8 * TAG_BYTES);
-        T rival = choices.put(tag, choice);
-        if (rival != null) {
-          throw new IllegalArgumentException(
-              choice + " and " + rival + " share a tag: rename the newer");
+        WireTag tag = declaration.apply(choice).getAnnotation(WireTag.class);
+        if (tag == null) {
+          throw unfit(choice + " has no tag", "add " + suggestion(choice) + " to it");
         }
-        tags.put(choice, tag);
+        if (tag.value() < 0 || tag.value() > MAX_TAG) {
+          throw unfit(choice + " has a tag outside 0 to 0xffffff", "use " + suggestion(choice));
+        }
+        T rival = choices.put(tag.value(), choice);
+        if (rival != null) {
+          throw unfit(
+              rival + " and " + choice + " share a tag",
+              "give the newer one " + suggestion(choice));
+        }
+        tags.put(choice, tag.value());
       }
+    }
+
+    private IllegalArgumentException unfit(String problem, String remedy) {
+      return new IllegalArgumentException(
+          "Wire cannot encode %s, because %s: %s".formatted(type.getName(), problem, remedy));
+    }
+
+    // A hash keeps apart the choices that two developers add at the same time.
+    private String suggestion(T choice) {
+      return "@WireTag(0x%06x)".formatted((choice + " of " + type.getName()).hashCode() & MAX_TAG);
     }
 
     void write(WireOutput out, T choice) {

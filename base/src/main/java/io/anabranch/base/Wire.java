@@ -10,9 +10,10 @@ import java.util.Objects;
  * Anything marked {@code @Nullable} may be null. Equal values give equal bytes, so a plain Set or
  * Map does not keep its order. Decoded collections are unmodifiable.
  *
- * <p>Enum constants and the subtypes of a sealed interface are tagged by name: they may be added
- * and reordered, but not renamed. A record may gain nullable fields at its end. Older code reads
- * such a record while the new fields are null, and otherwise refuses it rather than drop data.
+ * <p>Enum constants and the subtypes of a sealed interface each carry a {@link WireTag}, so they
+ * may be added, reordered, renamed and moved. A record may gain nullable fields at its end. Older
+ * code reads such a record while the new fields are null, and otherwise refuses it rather than drop
+ * data.
  */
 public final class Wire {
   private Wire() {}

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 
 class WireTest {
   enum Colour {
+    @WireTag(1)
     RED,
+    @WireTag(2)
     GREEN {
       @Override
       public String toString() {
@@ -28,15 +30,37 @@ class WireTest {
   }
 
   enum Reordered {
+    @WireTag(3)
     BLUE,
+    @WireTag(2)
     GREEN,
-    RED
+    @WireTag(1)
+    CRIMSON
+  }
+
+  enum Untagged {
+    PLAIN
+  }
+
+  sealed interface Clashing {}
+
+  @WireTag(1)
+  record First() implements Clashing {}
+
+  @WireTag(1)
+  record Second() implements Clashing {}
+
+  enum TooWide {
+    @WireTag(0x1000000)
+    WIDE
   }
 
   sealed interface Tree {}
 
+  @WireTag(1)
   record Leaf(long value) implements Tree {}
 
+  @WireTag(2)
   record Fork(Tree left, @Nullable Tree right) implements Tree {}
 
   record Everything(
@@ -87,9 +111,18 @@ class WireTest {
   }
 
   @Test
-  void tagsSurviveReordering() {
+  void tagsSurviveReorderingAndRenaming() {
     assertThat(Wire.decode(Reordered.class, Wire.encode(Colour.class, Colour.RED)))
-        .isEqualTo(Reordered.RED);
+        .isEqualTo(Reordered.CRIMSON);
+  }
+
+  @Test
+  void saysWhichTagToAdd() {
+    assertThatThrownBy(() -> Wire.prepare(Untagged.class))
+        .hasMessageMatching(".*Untagged.*PLAIN has no tag: add @WireTag\\(0x\\w{6}\\) to it");
+    assertThatThrownBy(() -> Wire.prepare(Clashing.class))
+        .hasMessageContainingAll("First", "Second", "share a tag", "@WireTag(0x");
+    assertThatThrownBy(() -> Wire.prepare(TooWide.class)).hasMessageContaining("outside 0 to");
   }
 
   @Test

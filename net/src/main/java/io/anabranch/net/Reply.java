@@ -5,6 +5,7 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.base.WireTag;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,15 +16,20 @@ public record Reply(boolean failed, Bytes body) {
 
   private sealed interface Failure {}
 
+  @WireTag(0xfa8402)
   private record Sql(SqlState state, String message, @Nullable String detail, @Nullable String hint)
       implements Failure {}
 
+  @WireTag(0x949197)
   private record NotDelivered(String reason) implements Failure {}
 
+  @WireTag(0x9e4a9f)
   private record OutcomeUnknown(String reason) implements Failure {}
 
+  @WireTag(0x5d9d46)
   private record NotLeader(@Nullable NodeId hint) implements Failure {}
 
+  @WireTag(0x5d19e1)
   private record Refused(String reason) implements Failure {}
 
   static Reply of(Throwable thrown) {

@@ -1,5 +1,6 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
@@ -67,10 +68,15 @@ public final class BranchRequests {
    * How a branch is being fed on one shard. CATCHING_UP stands still while its tables are rebuilt.
    */
   public enum Feeding {
+    @WireTag(0xab1692)
     AWAITING_CUT,
+    @WireTag(0x95a35c)
     LIVE,
+    @WireTag(0x57ee36)
     CATCHING_UP,
+    @WireTag(0xdce35a)
     PAUSED,
+    @WireTag(0xcdc19a)
     NEEDS_REBASE
   }
 
@@ -118,8 +124,11 @@ public final class BranchRequests {
   public record Difference(String table, List<Misfit.KeyPart> key, Kind kind) {
     /** How the branch is wrong. */
     public enum Kind {
+      @WireTag(0x966d00)
       MISSING,
+      @WireTag(0x952d07)
       EXTRA,
+      @WireTag(0x3783a8)
       CHANGED
     }
   }

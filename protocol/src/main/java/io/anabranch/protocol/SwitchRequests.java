@@ -1,5 +1,6 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Request;
 import java.util.List;
@@ -17,19 +18,29 @@ public final class SwitchRequests {
 
   /** How an attempt ends. */
   public enum Outcome {
+    @WireTag(0x0bdb5c)
     COMMIT,
+    @WireTag(0xdcfe70)
     ABORT
   }
 
   /** Where a shard is in a switch. */
   public enum Phase {
+    @WireTag(0x63a039)
     UNKNOWN,
+    @WireTag(0x38ef37)
     BUILDING,
+    @WireTag(0xc2e2cf)
     VERIFYING,
+    @WireTag(0x066f91)
     READY,
+    @WireTag(0x637ec9)
     ARMED,
+    @WireTag(0x9756c4)
     SWAPPED,
+    @WireTag(0x0066e5)
     CANCELLED,
+    @WireTag(0x4e0f05)
     FAILED
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.raft.log.Entry;
@@ -24,23 +25,33 @@ sealed interface RaftMessage extends Message {
 
   /** How able a replica is to lead, from best to worst. */
   enum Fitness {
+    @WireTag(0x066f91)
     READY,
+    @WireTag(0xdb31b0)
     SHORT_OF_DISK,
     /** Some of the state's files are damaged, which no work has run into yet. */
+    @WireTag(0x4a04d8)
     DAMAGED,
+    @WireTag(0x506b9d)
     STALLED,
     /** The state machine's loop is stuck in one task. */
+    @WireTag(0xbee587)
     BLOCKED,
+    @WireTag(0x7770c9)
     NEEDS_SNAPSHOT,
+    @WireTag(0x6f6be1)
     CANNOT_WRITE
   }
 
   /** The rounds of an election. */
   enum Round {
     /** Would you vote for me? Changes nobody's term. */
+    @WireTag(0x2338e7)
     PRE_VOTE,
+    @WireTag(0x6c0f2c)
     VOTE,
     /** Do you still remember your vote? */
+    @WireTag(0x21c56b)
     CONFIRM
   }
 

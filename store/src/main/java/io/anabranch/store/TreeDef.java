@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Index;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface TreeDef {
   /** Rows that callers write. */
+  @WireTag(0x215b2e)
   record Root(Layout layout) implements TreeDef {}
 
   /** A tree computed from another. */
@@ -27,6 +29,7 @@ public sealed interface TreeDef {
    * Translated rows. A row that cannot be converted is left out and is a misfit. Of rows that
    * collide on a new key, the one with the lowest source key shows and the others are misfits.
    */
+  @WireTag(0x2e2062)
   record Rows(TreeId source, @Nullable FreezeId at, RowMapping mapping) implements Derived {}
 
   /**
@@ -34,6 +37,7 @@ public sealed interface TreeDef {
    * whose expression fails is a misfit, as is each row but the lowest of those that share a unique
    * value.
    */
+  @WireTag(0x4dc30c)
   record Entries(
       TreeId source,
       @Nullable FreezeId at,
@@ -43,5 +47,6 @@ public sealed interface TreeDef {
       implements Derived {}
 
   /** Only misfits: the rows for which a condition is false or fails. */
+  @WireTag(0x8a06fb)
   record Rule(TreeId source, @Nullable FreezeId at, Expr condition) implements Derived {}
 }

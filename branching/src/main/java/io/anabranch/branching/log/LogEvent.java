@@ -1,5 +1,6 @@
 package io.anabranch.branching.log;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import java.util.List;
@@ -7,17 +8,22 @@ import java.util.List;
 /** What one position of a shard's change log records. */
 public sealed interface LogEvent {
   /** One transaction's changes on this shard. */
+  @WireTag(0xf6a88b)
   record Commit(List<RowChange> changes) implements LogEvent {}
 
   /** This shard's place in a cut. */
+  @WireTag(0x0fc330)
   record Marker(long cutId) implements LogEvent {}
 
   /** Production began to build shadows, so mirrors build alongside. */
+  @WireTag(0x48ffc4)
   record BuildStarted(SchemaChange change) implements LogEvent {}
 
   /** Production gave up the build. */
+  @WireTag(0xc5e735)
   record BuildCancelled() implements LogEvent {}
 
   /** The build became production's schema. */
+  @WireTag(0x257fda)
   record Swapped() implements LogEvent {}
 }

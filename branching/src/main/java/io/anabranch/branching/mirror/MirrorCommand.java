@@ -2,6 +2,7 @@ package io.anabranch.branching.mirror;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.base.WireTag;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.model.change.SchemaChange;
@@ -16,38 +17,49 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface MirrorCommand {
   /** Keeps or releases the mirror. */
+  @WireTag(0x2523ac)
   record Want(long step, boolean wanted) implements MirrorCommand {}
 
   /** Starts a new generation, with the schema changes that the old one missed. */
+  @WireTag(0xa9b497)
   record BeginSeed(FeedRequests.Checkpoint checkpoint, NavigableMap<Long, SchemaChange> history)
       implements MirrorCommand {}
 
   /** Makes the copied files the mirror. */
+  @WireTag(0x740e87)
   record AdoptSeed(long generation) implements MirrorCommand {}
 
   /** Keeps entries that cannot be applied yet, so that production may trim them. */
+  @WireTag(0xc811ad)
   record Spool(LogRun run) implements MirrorCommand {}
 
   /** Applies production's commits. */
+  @WireTag(0x9baa56)
   record ApplyCommits(LogRun run) implements MirrorCommand {}
 
   /** Applies one of production's markers or schema events. */
+  @WireTag(0x88dc5a)
   record ApplyEvent(Bytes entry) implements MirrorCommand {}
 
   /** Feeds a held branch from the trees that were built for it. */
+  @WireTag(0xa538e3)
   record CaughtUp(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
 
   /** Leaves an order for a coming cut. Only one that starts the branch names it. */
+  @WireTag(0xfc2471)
   record Order(DatabaseId branch, long step, @Nullable String name, BranchEntry.CutOrder order)
       implements MirrorCommand {}
 
   /** Ends a pause. */
+  @WireTag(0x69065b)
   record Resume(DatabaseId branch, long step) implements MirrorCommand {}
 
   /** Discards a branch's own rows. */
+  @WireTag(0x0989ad)
   record Reset(DatabaseId branch, long step) implements MirrorCommand {}
 
   /** Removes a branch for good. */
+  @WireTag(0x7d0e23)
   record Drop(DatabaseId branch) implements MirrorCommand {}
 
   default Bytes encode() {

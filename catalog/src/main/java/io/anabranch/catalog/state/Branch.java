@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
@@ -23,9 +24,13 @@ public record Branch(
     long rowsPerSecond) {
   /** What the catalog has last brought about. Only the shards know whether it needs a rebase. */
   public enum Phase {
+    @WireTag(0x8a36cd)
     SEEDING,
+    @WireTag(0x95a35c)
     LIVE,
+    @WireTag(0xdce35a)
     PAUSED,
+    @WireTag(0x8dc8dc)
     DROPPING
   }
 

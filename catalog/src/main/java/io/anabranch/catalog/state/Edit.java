@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.api.AuditLog;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
@@ -11,38 +12,50 @@ public sealed interface Edit {
   record Batch(List<Edit> edits) {}
 
   /** Raises the counter. */
+  @WireTag(0xaf68f8)
   record Count(long lastNumber) implements Edit {}
 
   /** Records a switch of production. */
+  @WireTag(0xae09b1)
   record ChangeProduction(SchemaChange change) implements Edit {}
 
   /** Adds or replaces a branch. */
+  @WireTag(0x9771ae)
   record PutBranch(Branch branch) implements Edit {}
 
   /** Forgets a branch. */
+  @WireTag(0x4697b0)
   record RemoveBranch(DatabaseId id) implements Edit {}
 
   /** Adds or replaces a merge. */
+  @WireTag(0xf36821)
   record PutMerge(Merge merge) implements Edit {}
 
   /** Adds a task at the end of its queue, or replaces it in place. */
+  @WireTag(0x769a7d)
   record PutTask(Task task) implements Edit {}
 
   /** Takes a task off its queue and remembers how it ended. */
+  @WireTag(0x840717)
   record EndTask(Task.Result result) implements Edit {}
 
   /** Adds or replaces a database's switch. */
+  @WireTag(0xeb3c5f)
   record PutSwitch(Switch change) implements Edit {}
 
   /** Forgets a database's switch. */
+  @WireTag(0x5d1b51)
   record RemoveSwitch(DatabaseId database) implements Edit {}
 
   /** Adds or replaces a user. */
+  @WireTag(0xf81b76)
   record PutUser(User user) implements Edit {}
 
   /** Forgets a user. */
+  @WireTag(0xc9115c)
   record RemoveUser(String name) implements Edit {}
 
   /** Adds to the audit log. */
+  @WireTag(0x29a7f4)
   record Audit(AuditLog.Entry entry) implements Edit {}
 }

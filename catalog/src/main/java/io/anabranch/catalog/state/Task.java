@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.base.SqlNotice;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
@@ -25,30 +26,39 @@ public record Task(
   public sealed interface SwitchCommand extends Command {}
 
   /** Seeds the mirror if need be, and starts the branch at a cut. */
+  @WireTag(0x4c6cff)
   public record Create(boolean paused) implements Command {}
 
   /** Holds the branch at a cut. */
+  @WireTag(0x0e2077)
   public record Pause() implements Command {}
 
   /** Feeds the branch again. */
+  @WireTag(0xddf6a5)
   public record Resume() implements Command {}
 
   /** Discards the branch's own rows. */
+  @WireTag(0xd342ce)
   public record Reset() implements Command {}
 
   /** Removes the branch. */
+  @WireTag(0xc5ccb0)
   public record Drop() implements Command {}
 
   /** Runs statements as one change. */
+  @WireTag(0x4a2363)
   public record RunDdl(List<String> statements, String timeZone) implements SwitchCommand {}
 
   /** Takes production's newer schema changes into the branch. */
+  @WireTag(0x5aa376)
   public record Rebase() implements SwitchCommand {}
 
   /** Takes a merged branch to the version of production's schema that its merge made. */
+  @WireTag(0xe7628a)
   public record Adopt(long productionVersion, SchemaChange change) implements SwitchCommand {}
 
   /** Applies a merge to production. */
+  @WireTag(0x2af68f)
   public record RunMerge(long mergeId) implements SwitchCommand {}
 
   /** How a task ended. */

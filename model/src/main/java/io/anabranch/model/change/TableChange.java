@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 
@@ -14,12 +15,15 @@ public sealed interface TableChange {
   }
 
   /** A new, empty table. */
+  @WireTag(0xdf820c)
   record Created(Table after) implements TableChange {}
 
   /** A table that is gone. */
+  @WireTag(0x182c0b)
   record Dropped(Table before) implements TableChange {}
 
   /** A changed table, and how each of its rows is carried over. */
+  @WireTag(0x88577a)
   record Altered(Table before, Table after, RowMapping rows) implements TableChange {
     /** Returns the change that leaves a table as it is. */
     public static Altered none(Table table) {

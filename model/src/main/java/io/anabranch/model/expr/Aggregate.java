@@ -1,6 +1,7 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
@@ -26,13 +27,21 @@ public record Aggregate(
 
   /** The aggregate functions. */
   public enum Function {
+    @WireTag(0x0ca728)
     COUNT,
+    @WireTag(0xb6d5e2)
     SUM,
+    @WireTag(0xa4a335)
     AVG,
+    @WireTag(0xb55c6f)
     MIN,
+    @WireTag(0xb8cb1a)
     MAX,
+    @WireTag(0x081047)
     BOOL_AND,
+    @WireTag(0x2e185e)
     BOOL_OR,
+    @WireTag(0xa30cdb)
     STRING_AGG
   }
 

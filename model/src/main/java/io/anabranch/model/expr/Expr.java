@@ -1,6 +1,7 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import java.util.List;
@@ -14,27 +15,34 @@ public sealed interface Expr {
   Type type();
 
   /** A value in its stored encoding, or NULL. */
+  @WireTag(0xe696c5)
   record Constant(Type type, @Nullable Bytes value) implements Expr {}
 
   /** A column of the row at hand. */
+  @WireTag(0xcedb43)
   record ColumnRef(Type type, ColumnId column) implements Expr {}
 
   /** A value given with each execution, counted from 0. */
+  @WireTag(0x7cafb2)
   record Parameter(Type type, int index) implements Expr {}
 
   /** A conversion. Only an explicit one may cut text short. */
+  @WireTag(0xfebf39)
   record Cast(Type type, Expr operand, boolean explicit) implements Expr {}
 
   /**
    * A conversion that fails where it would round or cut: the result must convert back to the
    * operand. SQL has no way to write one.
    */
+  @WireTag(0x7e5dfc)
   record ExactCast(Type type, Expr operand) implements Expr {}
 
   /** A function or operator, found by its name and the types of its arguments. */
+  @WireTag(0x8affa3)
   record Call(Type type, String function, List<Expr> arguments) implements Expr {}
 
   /** A comparison of two values of one kind, of two integers, or of text and varchar. */
+  @WireTag(0x672cf0)
   record Compare(Comparison comparison, Expr left, Expr right) implements Expr {
     @Override
     public Type type() {
@@ -43,6 +51,7 @@ public sealed interface Expr {
   }
 
   /** Three-valued AND. */
+  @WireTag(0x2316dd)
   record And(List<Expr> operands) implements Expr {
     @Override
     public Type type() {
@@ -51,6 +60,7 @@ public sealed interface Expr {
   }
 
   /** Three-valued OR. */
+  @WireTag(0xbc7106)
   record Or(List<Expr> operands) implements Expr {
     @Override
     public Type type() {
@@ -59,6 +69,7 @@ public sealed interface Expr {
   }
 
   /** Three-valued NOT. */
+  @WireTag(0xa902ab)
   record Not(Expr operand) implements Expr {
     @Override
     public Type type() {
@@ -67,6 +78,7 @@ public sealed interface Expr {
   }
 
   /** IS NULL. */
+  @WireTag(0x7a8b93)
   record IsNull(Expr operand) implements Expr {
     @Override
     public Type type() {
@@ -75,6 +87,7 @@ public sealed interface Expr {
   }
 
   /** IN, with a list of values. */
+  @WireTag(0xc4a47c)
   record In(Expr operand, List<Expr> candidates) implements Expr {
     @Override
     public Type type() {
@@ -83,15 +96,18 @@ public sealed interface Expr {
   }
 
   /** The result of the first branch whose condition is true. */
+  @WireTag(0x66b752)
   record Case(Type type, List<When> branches, Expr otherwise) implements Expr {}
 
   /** One branch of a CASE. */
   record When(Expr condition, Expr result) {}
 
   /** The first operand that is not NULL. */
+  @WireTag(0x5b455c)
   record Coalesce(Type type, List<Expr> operands) implements Expr {}
 
   /** An operand that sees a fixed time and time zone, wherever and whenever it runs. */
+  @WireTag(0xfbaf42)
   record Pinned(Environment environment, Expr operand) implements Expr {
     @Override
     public Type type() {
@@ -103,6 +119,7 @@ public sealed interface Expr {
    * An operand whose random numbers derive from a seed and the row's key. The key is given as
    * expressions so that it stays the same when later edits are substituted in.
    */
+  @WireTag(0x87c144)
   record Seeded(long seed, List<Expr> key, Expr operand) implements Expr {
     @Override
     public Type type() {
@@ -112,12 +129,19 @@ public sealed interface Expr {
 
   /** The ways to compare two values. */
   enum Comparison {
+    @WireTag(0xbb668a)
     EQUAL("="),
+    @WireTag(0x7f9164)
     NOT_EQUAL("<>"),
+    @WireTag(0x276edc)
     LESS("<"),
+    @WireTag(0xe390f8)
     LESS_OR_EQUAL("<="),
+    @WireTag(0xa1d00a)
     GREATER(">"),
+    @WireTag(0x134e1a)
     GREATER_OR_EQUAL(">="),
+    @WireTag(0xb0ddd6)
     DISTINCT("IS DISTINCT FROM");
 
     private final String symbol;

@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,11 @@ public record Column(
   public record Identity(Kind kind, long start, long increment) {
     /** How the column was declared. */
     public enum Kind {
+      @WireTag(0x6e22fd)
       SERIAL,
+      @WireTag(0x094f3d)
       BY_DEFAULT,
+      @WireTag(0x15dee4)
       ALWAYS
     }
   }

@@ -1,5 +1,6 @@
 package io.anabranch.model.type;
 
+import io.anabranch.base.WireTag;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -33,24 +34,42 @@ public record Type(Kind kind, int length, int scale) {
 
   /** The families of types. {@link Values} lists the Java class of each one's values. */
   public enum Kind {
+    @WireTag(0x5fc31e)
     BOOLEAN("boolean", "bool", 16, 1),
+    @WireTag(0xd153da)
     SMALLINT("smallint", "int2", 21, 2),
+    @WireTag(0x4bd2e1)
     INTEGER("integer", "int4", 23, 4),
+    @WireTag(0x246014)
     BIGINT("bigint", "int8", 20, 8),
+    @WireTag(0xe81cb1)
     NUMERIC("numeric", "numeric", 1700, -1),
+    @WireTag(0xcb1061)
     REAL("real", "float4", 700, 4),
+    @WireTag(0xcf5358)
     DOUBLE("double precision", "float8", 701, 8),
+    @WireTag(0x47c276)
     TEXT("text", "text", 25, -1),
+    @WireTag(0x7bf944)
     VARCHAR("character varying", "varchar", 1043, -1),
+    @WireTag(0xa82881)
     CHAR("character", "bpchar", 1042, -1),
+    @WireTag(0xac4974)
     BYTEA("bytea", "bytea", 17, -1),
+    @WireTag(0x2834ab)
     UUID("uuid", "uuid", 2950, 16),
+    @WireTag(0x18c77f)
     DATE("date", "date", 1082, 4),
+    @WireTag(0x42f394)
     TIMESTAMP("timestamp without time zone", "timestamp", 1114, 8),
+    @WireTag(0x874e2c)
     TIMESTAMPTZ("timestamp with time zone", "timestamptz", 1184, 8),
+    @WireTag(0x018549)
     JSONB("jsonb", "jsonb", 3802, -1),
+    @WireTag(0x78cf57)
     INTERVAL("interval", "interval", 1186, 16),
     /** A quoted literal or a parameter that its context has not typed yet. */
+    @WireTag(0x63a039)
     UNKNOWN("unknown", "unknown", 705, -2);
 
     private final String sqlName;

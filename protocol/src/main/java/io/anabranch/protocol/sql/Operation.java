@@ -1,5 +1,6 @@
 package io.anabranch.protocol.sql;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.ColumnId;
@@ -33,9 +34,13 @@ public sealed interface Operation {
 
   /** Whether a select locks its rows, and what it does about a row that is locked already. */
   enum Locking {
+    @WireTag(0x423bbe)
     NONE,
+    @WireTag(0xef002a)
     WAIT,
+    @WireTag(0x1cb255)
     NOWAIT,
+    @WireTag(0x7a4b32)
     SKIP_LOCKED
   }
 
@@ -53,6 +58,7 @@ public sealed interface Operation {
       @Nullable IndexId arbiter, List<Assignment> assignments, @Nullable Expr condition) {}
 
   /** Reads rows, sorted by {@code order} or else as they are scanned. */
+  @WireTag(0xe56789)
   record Select(Source source, List<Expr> output, List<Index.Part> order, Locking locking)
       implements Operation {
     @Override
@@ -75,6 +81,7 @@ public sealed interface Operation {
    * Aggregates in part. A result row is a group's values, then the state of each aggregate. A group
    * may appear more than once.
    */
+  @WireTag(0xf0471f)
   record Summarize(Source source, List<Expr> groups, List<Aggregate> aggregates)
       implements Operation {
     @Override
@@ -97,6 +104,7 @@ public sealed interface Operation {
   }
 
   /** Inserts the rows of the {@link Arguments}, after computing their generated columns. */
+  @WireTag(0xee81fa)
   record Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning)
       implements Operation {
     @Override
@@ -106,6 +114,7 @@ public sealed interface Operation {
   }
 
   /** Changes rows. One whose shard key now lives elsewhere is deleted, and handed back as moved. */
+  @WireTag(0xb5d69a)
   record Update(Source source, List<Assignment> assignments, List<Expr> returning)
       implements Operation {
     @Override
@@ -120,6 +129,7 @@ public sealed interface Operation {
   }
 
   /** Deletes rows. */
+  @WireTag(0x0ae0ec)
   record Delete(Source source, List<Expr> returning) implements Operation {
     @Override
     public List<Type> resultTypes() {
@@ -133,6 +143,7 @@ public sealed interface Operation {
   }
 
   /** Locks keys that belong to no table until the transaction ends, and counts those it got. */
+  @WireTag(0x6a9306)
   record Advisory(boolean waits) implements Operation {
     @Override
     public List<Type> resultTypes() {

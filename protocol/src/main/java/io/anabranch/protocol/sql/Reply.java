@@ -3,6 +3,7 @@ package io.anabranch.protocol.sql;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeId;
 import java.util.List;
@@ -19,6 +20,7 @@ public sealed interface Reply {
    *     page
    * @param misfits whether the table has misfits, of which the client must be warned
    */
+  @WireTag(0xff8c4c)
   record Page(
       List<Tuple> rows, long count, List<Bytes> moved, @Nullable NodeId cursorAt, boolean misfits)
       implements Reply {
@@ -32,6 +34,7 @@ public sealed interface Reply {
    *
    * @param row which row of an insert failed, or -1
    */
+  @WireTag(0xa1410f)
   record Failed(
       SqlState state, String message, @Nullable String detail, @Nullable String hint, int row)
       implements Reply {
@@ -49,11 +52,14 @@ public sealed interface Reply {
   }
 
   /** The statement was planned on an earlier schema than this one, and did nothing. */
+  @WireTag(0xabcbea)
   record Stale(Schema schema) implements Reply {}
 
   /** The statement is still running. Sending it again goes on waiting for it. */
+  @WireTag(0x00f777)
   record Running() implements Reply {}
 
   /** The shard has forgotten outcomes that are newer than the request, and so did nothing. */
+  @WireTag(0xd59ede)
   record Forgotten() implements Reply {}
 }

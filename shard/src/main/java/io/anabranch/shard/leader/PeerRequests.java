@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.net.Done;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
@@ -35,7 +36,9 @@ public final class PeerRequests {
 
   /** A deciding shard's answer. It tells of a commit by {@link Conclude} itself. */
   public enum Verdict {
+    @WireTag(0x39cf9b)
     ABORTED,
+    @WireTag(0xef002a)
     WAIT
   }
 
@@ -59,8 +62,11 @@ public final class PeerRequests {
 
   /** Whether a replica has some trees. */
   public enum Possession {
+    @WireTag(0x066f91)
     READY,
+    @WireTag(0x38ef37)
     BUILDING,
+    @WireTag(0x4e0f05)
     FAILED
   }
 

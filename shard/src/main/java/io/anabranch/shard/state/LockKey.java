@@ -2,6 +2,7 @@ package io.anabranch.shard.state;
 
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 public record LockKey(DatabaseId database, Kind kind, long object, Bytes value) {
   /** The kinds of lock, which never conflict with each other. */
   public enum Kind {
+    @WireTag(0xbfd8a0)
     ROW,
+    @WireTag(0xac7c15)
     UNIQUE_VALUE,
+    @WireTag(0xe92ed7)
     ADVISORY
   }
 

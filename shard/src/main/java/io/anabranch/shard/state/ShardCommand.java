@@ -1,6 +1,7 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.WireTag;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
@@ -31,6 +32,7 @@ public sealed interface ShardCommand {
    *
    * @param reply what to tell a gateway that repeats an autocommit statement
    */
+  @WireTag(0x63a623)
   record Commit(
       TransactionId transaction,
       DatabaseId database,
@@ -41,58 +43,74 @@ public sealed interface ShardCommand {
       implements Transactional {}
 
   /** Promises to commit if the deciding shard does. */
+  @WireTag(0x3b10c8)
   record Prepare(TransactionId transaction, Prepared prepared) implements Transactional {}
 
   /** Replaces or erases the copy of an open transaction. Its commit or prepare erases it too. */
+  @WireTag(0xb69494)
   record Save(TransactionId transaction, @Nullable SavedTransaction saved)
       implements Transactional {}
 
   /** Commits or aborts a prepared transaction, as the deciding shard said. */
+  @WireTag(0x8b2d04)
   record Conclude(TransactionId transaction, boolean commit, long epochMillis)
       implements Transactional {}
 
   /** Drops decisions that every participant has applied, and outcomes older than the time. */
+  @WireTag(0x07f234)
   record Forget(List<TransactionId> decisions, long outcomesBeforeEpochMillis)
       implements Transactional {}
 
   /** Logs a cut's marker, unless a later cut's is logged. */
+  @WireTag(0x173f79)
   record Mark(long cutId, boolean valid, long epochMillis) implements ShardCommand {}
 
   /** Advances a counter. */
+  @WireTag(0xbb3221)
   record Lease(ShardRequests.Lease lease) implements ShardCommand {}
 
   /** Replaces the notice with a later one. */
+  @WireTag(0x57b88e)
   record Post(Notice notice) implements ShardCommand {}
 
   /** Deletes what is kept for a database that its role has dropped. */
+  @WireTag(0xc4c624)
   record Purge(DatabaseId database) implements ShardCommand {}
 
   /** Has each replica note its trees' digests at this place in the log. */
+  @WireTag(0x48ee2c)
   record Digest(List<TreeId> trees) implements ShardCommand {}
 
   /** A command of the role's own. */
+  @WireTag(0x7a454c)
   record ForRole(Bytes command) implements ShardCommand {}
 
   /** Starts the shadows. */
+  @WireTag(0x2e73e6)
   record Begin(DatabaseId database, long switchId, SwitchPlan plan, long epochMillis)
       implements Switching {}
 
   /** This shard's vote: from here on it can always swap. */
+  @WireTag(0x81c4e4)
   record Arm(DatabaseId database, long switchId, long attempt, long rows) implements Switching {}
 
   /** Fills an attempt's decision record, if it is empty. */
+  @WireTag(0x16fb05)
   record Decide(DatabaseId database, long switchId, long attempt, Outcome proposed)
       implements Switching {}
 
   /** Ends an attempt that was decided ABORT. */
+  @WireTag(0x132e76)
   record Disarm(DatabaseId database, long switchId, long attempt, long longestBlockMicros)
       implements Switching {}
 
   /** Carries out an attempt that was decided COMMIT. */
+  @WireTag(0xdfc94a)
   record Swap(
       DatabaseId database, long switchId, long attempt, long longestBlockMicros, long epochMillis)
       implements Switching {}
 
   /** Ends a switch that is not decided COMMIT. */
+  @WireTag(0x199883)
   record Cancel(DatabaseId database, long switchId, long epochMillis) implements Switching {}
 }

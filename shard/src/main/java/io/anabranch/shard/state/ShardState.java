@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.sql.TransactionId;
@@ -23,6 +24,7 @@ public final class ShardState {
 
   /** The key of a table that holds one value. */
   private enum Only {
+    @WireTag(0x3fa559)
     VALUE
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.store.rocks.Span;
 import java.nio.ByteBuffer;
 
@@ -10,14 +11,19 @@ import java.nio.ByteBuffer;
 record Output(int member, Kind kind) {
   /** What the entries are. */
   enum Kind {
+    @WireTag(0x6e7bc0)
     ROWS,
+    @WireTag(0xebb5b0)
     INDEX,
+    @WireTag(0x186045)
     MISFITS,
+    @WireTag(0x6e3e31)
     CLAIMS,
     /**
      * Entries that may collide, on their way to being sorted. The key is a unique value joined with
      * a source key, and the value is that source key's length and then the row, if any.
      */
+    @WireTag(0x62f7a2)
     CANDIDATES
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.base.WireTag;
 import io.anabranch.model.change.Translator;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.rocks.Space;
@@ -18,10 +19,13 @@ public record Spaces(Form form, Space entries, Space misfits, Space claims) {
   /** What the entries are. It outlasts a change of the tree's definition. */
   public enum Form {
     /** Rows under their source's keys. */
+    @WireTag(0x6e7bc0)
     ROWS,
     /** Rows under new keys. */
+    @WireTag(0x9aa99e)
     REKEYED_ROWS,
     /** Index entries, whose value is the length of the row's key at their end. */
+    @WireTag(0xebb5b0)
     INDEX;
 
     public static Form of(TreeDef definition) {
