@@ -8,8 +8,8 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.TimeZones;
+import io.anabranch.model.type.Zone;
 import io.anabranch.sql.print.SqlPrinter;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,7 @@ final class Warnings {
         .flatMap(column ->
             Stream.ofNullable(values.get(column.id()))
                 .flatMap(value -> Expressions.zones(value).stream())
-                .filter(zone -> !TimeZones.parse(zone).normalized().equals(ZoneOffset.UTC))
+                .filter(zone -> !TimeZones.parse(zone).equals(Zone.UTC))
                 .distinct()
                 .map(zone ->
                     "Column %s.%s is computed in time zone %s, not UTC."

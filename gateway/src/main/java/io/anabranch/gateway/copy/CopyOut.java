@@ -9,11 +9,11 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 
@@ -24,7 +24,7 @@ public final class CopyOut {
 
   private final Copy.Options options;
   private final List<ResultColumn> columns;
-  private final ZoneId zone;
+  private final Zone zone;
   private final MessageWriter output;
   private final byte[] nullMarker;
   private final boolean[] alwaysQuoted;
@@ -33,7 +33,7 @@ public final class CopyOut {
   private final byte[] escapes = new byte[256];
 
   public CopyOut(
-      Copy.Options options, List<ResultColumn> columns, ZoneId zone, MessageWriter output) {
+      Copy.Options options, List<ResultColumn> columns, Zone zone, MessageWriter output) {
     this.options = options;
     this.columns = columns;
     this.zone = zone;

@@ -15,6 +15,7 @@ import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
@@ -22,7 +23,6 @@ import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 
@@ -205,7 +205,7 @@ final class PortalRunner {
   }
 
   private long sendRows(RowSource rows, List<ResultColumn> columns, Formats formats, int maxRows) {
-    ZoneId zone = session.settings().zone();
+    Zone zone = session.settings().zone();
     long sent = 0;
     for (; maxRows <= 0 || sent < maxRows; sent++) {
       List<Object> row = rows.next();

@@ -6,6 +6,7 @@ import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
@@ -165,7 +166,7 @@ public enum Setting {
   }
 
   private static String onOrOff(String value) {
-    return (Boolean) TextFormat.parse(Type.BOOLEAN, value, java.time.ZoneOffset.UTC) ? "on" : "off";
+    return (Boolean) TextFormat.parse(Type.BOOLEAN, value, Zone.UTC) ? "on" : "off";
   }
 
   /** A bare number is hours east of UTC, though an offset in a zone's name counts westward. */
@@ -180,7 +181,7 @@ public enum Setting {
               Math.abs(minutesWest) / 60,
               Math.abs(minutesWest) % 60));
     }
-    String id = TimeZones.parse(value).getId();
+    String id = TimeZones.id(value).getId();
     return id.equalsIgnoreCase(value) ? id : value.equalsIgnoreCase("UTC") ? "UTC" : value;
   }
 

@@ -1,8 +1,8 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.model.type.TimeZones;
+import io.anabranch.model.type.Zone;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -11,7 +11,7 @@ public final class Settings {
   public static final Settings INITIAL = new Settings(Map.of());
 
   private final Map<Setting, String> changed;
-  private final ZoneId zone;
+  private final Zone zone;
   private final Duration statementTimeout;
   private final Duration lockTimeout;
   private final Duration idleInTransactionTimeout;
@@ -42,7 +42,7 @@ public final class Settings {
     return new Settings(copy);
   }
 
-  public ZoneId zone() {
+  public Zone zone() {
     return zone;
   }
 

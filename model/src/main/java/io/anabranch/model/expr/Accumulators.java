@@ -17,9 +17,9 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
 import io.anabranch.model.type.Values;
+import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -165,7 +165,7 @@ final class Accumulators {
     Sum(Type input, Aggregate aggregate) {
       this.aggregate = aggregate;
       totalType = input.isInteger() ? Type.NUMERIC : aggregate.type();
-      total = TextFormat.parse(totalType, "0", ZoneOffset.UTC);
+      total = TextFormat.parse(totalType, "0", Zone.UTC);
     }
 
     @Override
@@ -223,7 +223,7 @@ final class Accumulators {
         return null;
       }
       if (aggregate.function() == Aggregate.Function.SUM) {
-        return Casts.convert(totalType, aggregate.type(), settle(), false, ZoneOffset.UTC);
+        return Casts.convert(totalType, aggregate.type(), settle(), false, Zone.UTC);
       }
       if (totalType.kind() == Kind.NUMERIC) {
         return Numerics.divide((BigDecimal) settle(), BigDecimal.valueOf(count));

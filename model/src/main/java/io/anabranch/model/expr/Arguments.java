@@ -5,8 +5,8 @@ import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -87,7 +87,7 @@ final class Arguments {
     return frame.environment.now();
   }
 
-  ZoneId zone() {
+  Zone zone() {
     return frame.environment.zone();
   }
 

@@ -2,7 +2,7 @@ package io.anabranch.model.expr;
 
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.TimeZones;
-import java.time.ZoneId;
+import io.anabranch.model.type.Zone;
 
 /**
  * What a session adds to an expression's meaning.
@@ -17,7 +17,7 @@ public record Environment(long now, String timeZone) {
     return new Environment(DateTimes.ofEpochMillis(epochMillis), timeZone);
   }
 
-  public ZoneId zone() {
+  public Zone zone() {
     return TimeZones.parse(timeZone);
   }
 }

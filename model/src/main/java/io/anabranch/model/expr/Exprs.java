@@ -25,7 +25,7 @@ import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
-import java.time.ZoneOffset;
+import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -69,7 +69,7 @@ public final class Exprs {
   public static Constant number(String text) {
     Long whole = Longs.tryParse(text);
     if (whole == null) {
-      return constant(Type.NUMERIC, TextFormat.parse(Type.NUMERIC, text, ZoneOffset.UTC));
+      return constant(Type.NUMERIC, TextFormat.parse(Type.NUMERIC, text, Zone.UTC));
     }
     return constant(Values.longWidth(whole) <= Integer.BYTES ? Type.INTEGER : Type.BIGINT, whole);
   }

@@ -28,7 +28,7 @@ import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Numerics;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
-import java.time.ZoneOffset;
+import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -108,7 +108,7 @@ final class NodeCompiler {
       return value == null
           ? null
           : Casts.convert(
-              from, to, value, cast.explicit(), zoned ? frame.environment.zone() : ZoneOffset.UTC);
+              from, to, value, cast.explicit(), zoned ? frame.environment.zone() : Zone.UTC);
     };
   }
 
@@ -121,7 +121,7 @@ final class NodeCompiler {
       return value == null
           ? null
           : Casts.convertExactly(
-              from, cast.type(), value, zoned ? frame.environment.zone() : ZoneOffset.UTC);
+              from, cast.type(), value, zoned ? frame.environment.zone() : Zone.UTC);
     };
   }
 

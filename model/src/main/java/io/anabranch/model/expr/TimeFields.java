@@ -10,10 +10,10 @@ import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.TimeUnitName;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.IsoFields;
 import java.util.Locale;
 import java.util.Optional;
@@ -43,7 +43,7 @@ final class TimeFields {
             : ofCalendar(name, DateTimes.localDate(date), Type.DATE));
   }
 
-  static @Nullable BigDecimal ofTimestamp(String field, Type type, long timestamp, ZoneId zone) {
+  static @Nullable BigDecimal ofTimestamp(String field, Type type, long timestamp, Zone zone) {
     String name = canonical(field);
     if (!DateTimes.isFinite(timestamp)) {
       return ofInfinity(name);
@@ -128,7 +128,7 @@ final class TimeFields {
     return count > 0 ? count : count - 1;
   }
 
-  static long truncate(String field, long timestamp, ZoneId zone) {
+  static long truncate(String field, long timestamp, Zone zone) {
     if (!DateTimes.isFinite(timestamp)) {
       return timestamp;
     }

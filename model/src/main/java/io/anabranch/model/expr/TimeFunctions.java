@@ -21,11 +21,10 @@ import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
+import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.function.Function;
 
 /**
@@ -73,14 +72,13 @@ final class TimeFunctions {
     library.define("-", INTEGER, DATE, DATE).as(a -> difference(a, "dates"));
     library
         .define("+", TIMESTAMP, DATE, INTERVAL)
-        .as(a -> plus(DateTimes.timestamp(a.integer(0), 0), a.interval(1), ZoneOffset.UTC));
+        .as(a -> plus(DateTimes.timestamp(a.integer(0), 0), a.interval(1), Zone.UTC));
     library
         .define("+", TIMESTAMP, INTERVAL, DATE)
-        .as(a -> plus(DateTimes.timestamp(a.integer(1), 0), a.interval(0), ZoneOffset.UTC));
+        .as(a -> plus(DateTimes.timestamp(a.integer(1), 0), a.interval(0), Zone.UTC));
     library
         .define("-", TIMESTAMP, DATE, INTERVAL)
-        .as(a ->
-            plus(DateTimes.timestamp(a.integer(0), 0), a.interval(1).negated(), ZoneOffset.UTC));
+        .as(a -> plus(DateTimes.timestamp(a.integer(0), 0), a.interval(1).negated(), Zone.UTC));
     library.define("date", DATE, DATE).as(a -> a.value(0));
     library.define("isfinite", BOOLEAN, DATE).as(a -> isFinite(a.integer(0)));
     library.define("make_date", DATE, INTEGER, INTEGER, INTEGER).as(TimeFunctions::makeDate);
@@ -95,14 +93,11 @@ final class TimeFunctions {
         .as(
             floating(a ->
                 TimeFields.ofTimestamp(
-                    a.text(0),
-                    Type.TIMESTAMP,
-                    DateTimes.timestamp(a.integer(1), 0),
-                    ZoneOffset.UTC)));
+                    a.text(0), Type.TIMESTAMP, DateTimes.timestamp(a.integer(1), 0), Zone.UTC)));
   }
 
   private static void defineTimestamps(Library library, Kind kind, Volatility zoned) {
-    Function<Arguments, ZoneId> zone = a -> kind == TIMESTAMP ? ZoneOffset.UTC : a.zone();
+    Function<Arguments, Zone> zone = a -> kind == TIMESTAMP ? Zone.UTC : a.zone();
     library
         .define("+", kind, kind, INTERVAL)
         .volatility(zoned)
@@ -217,7 +212,7 @@ final class TimeFunctions {
   }
 
   /** Months and days move the zone's clock, and the rest moves real time. */
-  private static long plus(long timestamp, Interval interval, ZoneId zone) {
+  private static long plus(long timestamp, Interval interval, Zone zone) {
     if (!isFinite(timestamp)) {
       return timestamp;
     }

@@ -18,7 +18,7 @@ import io.anabranch.model.type.Casts.Category;
 import io.anabranch.model.type.Casts.Context;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
-import java.time.ZoneOffset;
+import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -274,13 +274,13 @@ public final class Typing {
       if (given == null) {
         return new Constant(type, null);
       }
-      Object converted = Casts.convert(value.type(), type, given, explicit, ZoneOffset.UTC);
+      Object converted = Casts.convert(value.type(), type, given, explicit, Zone.UTC);
       // A conversion whose result would differ in another time zone must wait for the session's.
       boolean sameEverywhere =
           isUnknown(value)
               ? type.kind() != Kind.TIMESTAMPTZ
                   || converted.equals(
-                      Casts.convert(value.type(), type, given, explicit, ZoneOffset.ofHours(-1)))
+                      Casts.convert(value.type(), type, given, explicit, new Zone.Fixed(-3600)))
               : !Casts.dependsOnSession(value.type().kind(), type.kind());
       if (sameEverywhere) {
         return Exprs.constant(type, converted);

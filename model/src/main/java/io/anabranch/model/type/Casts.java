@@ -7,7 +7,6 @@ import io.anabranch.model.type.Type.Kind;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.UUID;
 
@@ -102,7 +101,7 @@ public final class Casts {
   }
 
   /** Converts a value that is not NULL, and fits it to the new type. */
-  public static Object convert(Type from, Type to, Object value, boolean explicit, ZoneId zone) {
+  public static Object convert(Type from, Type to, Object value, boolean explicit, Zone zone) {
     return Values.fit(
         to,
         from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone),
@@ -110,7 +109,7 @@ public final class Casts {
   }
 
   /** Converts a value that is not NULL, unless converting it back would give another. */
-  public static Object convertExactly(Type from, Type to, Object value, ZoneId zone) {
+  public static Object convertExactly(Type from, Type to, Object value, Zone zone) {
     Object converted = convert(from, to, value, false, zone);
     if (Values.compare(from, convert(to, from, converted, false, zone), value) != 0) {
       throw new SqlException(
@@ -121,7 +120,7 @@ public final class Casts {
     return converted;
   }
 
-  private static Object changeKind(Type from, Type to, Object value, ZoneId zone) {
+  private static Object changeKind(Type from, Type to, Object value, Zone zone) {
     if (to.isText()) {
       return switch (from.kind()) {
         case BOOLEAN -> value.toString();
@@ -152,7 +151,7 @@ public final class Casts {
     };
   }
 
-  private static Object fromNumeric(BigDecimal value, Type to, ZoneId zone) {
+  private static Object fromNumeric(BigDecimal value, Type to, Zone zone) {
     if (!to.isInteger()) {
       return TextFormat.parse(to, value.toPlainString(), zone);
     }
@@ -196,7 +195,7 @@ public final class Casts {
     return result;
   }
 
-  private static long fromTime(Type from, long value, Type to, ZoneId zone) {
+  private static long fromTime(Type from, long value, Type to, Zone zone) {
     long local =
         switch (from.kind()) {
           case DATE -> DateTimes.timestamp(value, 0);
@@ -210,7 +209,7 @@ public final class Casts {
     };
   }
 
-  private static Object fromJson(Json value, Type to, ZoneId zone) {
+  private static Object fromJson(Json value, Type to, Zone zone) {
     return switch (value) {
       case Json.Bool(boolean truth) when to.kind() == Kind.BOOLEAN -> truth;
       case Json.Decimal(BigDecimal number) when to.kind() != Kind.BOOLEAN ->

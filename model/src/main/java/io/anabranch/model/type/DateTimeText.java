@@ -4,7 +4,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Type.Kind;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
@@ -45,7 +44,7 @@ final class DateTimeText {
 
   private DateTimeText() {}
 
-  static long parse(Kind kind, String text, ZoneId zone) {
+  static long parse(Kind kind, String text, Zone zone) {
     try {
       return kind == Kind.TIMESTAMP && isPlain(text) ? readPlain(text) : read(kind, text, zone);
     } catch (SqlException e) {
@@ -84,12 +83,12 @@ final class DateTimeText {
             fraction));
   }
 
-  private static long read(Kind kind, String text, ZoneId zone) {
+  private static long read(Kind kind, String text, Zone zone) {
     String lower = text.strip().toLowerCase(Locale.ROOT);
     return switch (lower) {
       case "infinity" -> DateTimes.INFINITY;
       case "-infinity" -> DateTimes.NEGATIVE_INFINITY;
-      case "epoch" -> read(kind, "1970-01-01", ZoneOffset.UTC);
+      case "epoch" -> read(kind, "1970-01-01", Zone.UTC);
       case "now", "today", "tomorrow", "yesterday" ->
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED,
@@ -115,7 +114,7 @@ final class DateTimeText {
                 month(fields.group("month")),
                 number(fields, "day"));
         long time = timeOfDay(fields);
-        ZoneId given = zone(fields, kind, text).orElse(zone);
+        Zone given = zone(fields, kind, text).orElse(zone);
         if (kind == Kind.DATE) {
           yield date;
         }
@@ -152,7 +151,7 @@ final class DateTimeText {
     return DateTimes.timeOfDay(hour, minute, second * DateTimes.MICROS_PER_SECOND + fraction);
   }
 
-  private static Optional<ZoneId> zone(Matcher fields, Kind kind, String text) {
+  private static Optional<Zone> zone(Matcher fields, Kind kind, String text) {
     if (fields.group("sign") != null) {
       int hours = number(fields, "zoneHour");
       int minutes = number(fields, "zoneMinute");
@@ -162,8 +161,7 @@ final class DateTimeText {
             "time zone displacement out of range: \"" + text + "\"");
       }
       int seconds = (hours * 60 + minutes) * 60 + number(fields, "zoneSecond");
-      return Optional.of(
-          ZoneOffset.ofTotalSeconds(fields.group("sign").equals("-") ? -seconds : seconds));
+      return Optional.of(new Zone.Fixed(fields.group("sign").equals("-") ? -seconds : seconds));
     }
     try {
       return Optional.ofNullable(fields.group("zone")).map(TimeZones::parse);
@@ -186,7 +184,7 @@ final class DateTimeText {
             + "\"");
   }
 
-  static String format(Kind kind, long value, ZoneId zone) {
+  static String format(Kind kind, long value, Zone zone) {
     if (!DateTimes.isFinite(value)) {
       return value > 0 ? "infinity" : "-infinity";
     }

@@ -4,14 +4,11 @@ import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.math.RoundingMode;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.Year;
 import java.time.YearMonth;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
 
 /** Dates and timestamps as numbers, counted from 2000-01-01, and their conversions. */
 public final class DateTimes {
@@ -90,7 +87,7 @@ public final class DateTimes {
 
   public static LocalDateTime localDateTime(long timestamp) {
     return LocalDateTime.ofEpochSecond(
-        Math.floorDiv(timestamp, MICROS_PER_SECOND) + UNIX_SECONDS,
+        unixSeconds(timestamp),
         (int) Math.floorMod(timestamp, MICROS_PER_SECOND) * 1000,
         ZoneOffset.UTC);
   }
@@ -117,31 +114,26 @@ public final class DateTimes {
     return sum;
   }
 
-  public static int offsetSeconds(long instant, ZoneId zone) {
-    return zone.getRules()
-        .getOffset(Instant.ofEpochSecond(Math.floorDiv(instant, MICROS_PER_SECOND) + UNIX_SECONDS))
-        .getTotalSeconds();
+  public static int offsetSeconds(long instant, Zone zone) {
+    return zone.offsetAt(unixSeconds(instant));
+  }
+
+  private static long unixSeconds(long timestamp) {
+    return Math.floorDiv(timestamp, MICROS_PER_SECOND) + UNIX_SECONDS;
   }
 
   /** Returns what the zone's clocks show at an instant. */
-  public static long toLocal(long instant, ZoneId zone) {
+  public static long toLocal(long instant, Zone zone) {
     return isFinite(instant)
         ? plus(instant, offsetSeconds(instant, zone) * MICROS_PER_SECOND)
         : instant;
   }
 
   /** Returns the instant of a clock reading. One that was skipped or repeated is standard time. */
-  public static long toInstant(long local, ZoneId zone) {
-    if (!isFinite(local)) {
-      return local;
-    }
-    LocalDateTime time = localDateTime(local);
-    ZoneOffsetTransition change = zone.getRules().getTransition(time);
-    ZoneOffset offset =
-        change != null && change.isOverlap()
-            ? change.getOffsetAfter()
-            : zone.getRules().getOffset(time);
-    return plus(local, -offset.getTotalSeconds() * MICROS_PER_SECOND);
+  public static long toInstant(long local, Zone zone) {
+    return isFinite(local)
+        ? plus(local, -zone.offsetOfReading(unixSeconds(local)) * MICROS_PER_SECOND)
+        : local;
   }
 
   static long round(long timestamp, int precision) {

@@ -8,7 +8,6 @@ import io.anabranch.model.type.Type.Kind;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.UUID;
@@ -31,7 +30,7 @@ public final class TextFormat {
   private TextFormat() {}
 
   /** Reads a value and fits it to the type. The zone is for a timestamptz that names none. */
-  public static Object parse(Type type, String text, ZoneId zone) {
+  public static Object parse(Type type, String text, Zone zone) {
     Object value =
         switch (type.kind()) {
           case BOOLEAN -> parseBoolean(text);
@@ -50,7 +49,7 @@ public final class TextFormat {
     return type.length() < 0 ? value : Values.fit(type, value, false);
   }
 
-  public static String format(Type type, Object value, ZoneId zone) {
+  public static String format(Type type, Object value, Zone zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
       case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSONB -> value.toString();
@@ -60,6 +59,14 @@ public final class TextFormat {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
       case INTERVAL -> IntervalText.format((Interval) value);
     };
+  }
+
+  public static Object parse(Type type, String text, java.time.ZoneOffset offset) {
+    return parse(type, text, Zone.of(offset));
+  }
+
+  public static String format(Type type, Object value, java.time.ZoneOffset offset) {
+    return format(type, value, Zone.of(offset));
   }
 
   /** Returns how many decimal digits a floating-point type always keeps. */

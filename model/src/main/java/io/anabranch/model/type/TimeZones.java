@@ -54,7 +54,11 @@ public final class TimeZones {
   /**
    * Reads a region such as Europe/Paris, a common abbreviation, or a POSIX offset: UTC+3 is west.
    */
-  public static ZoneId parse(String name) {
+  public static Zone parse(String name) {
+    return Zone.of(id(name));
+  }
+
+  public static ZoneId id(String name) {
     String lower = name.toLowerCase(Locale.ROOT);
     ZoneId zone = BY_NAME.get(lower);
     if (zone != null) {

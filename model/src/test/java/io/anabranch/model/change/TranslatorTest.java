@@ -19,8 +19,8 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.lang.management.ManagementFactory;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +92,7 @@ class TranslatorTest {
                   to,
                   row.get(source),
                   false,
-                  ZoneOffset.UTC));
+                  Zone.UTC));
     }
     if (values.getFirst() == null) {
       throw new SqlException(SqlState.NOT_NULL_VIOLATION, "no key");

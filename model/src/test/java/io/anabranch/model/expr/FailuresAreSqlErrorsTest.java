@@ -10,7 +10,7 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
 import io.anabranch.model.type.Values;
-import java.time.ZoneOffset;
+import io.anabranch.model.type.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -145,9 +145,7 @@ class FailuresAreSqlErrorsTest {
     Object value = Evaluator.constant(expr, List.of(), SESSION);
     if (value != null) {
       TextFormat.format(
-          expr.type(),
-          Values.decode(expr.type(), Values.encode(expr.type(), value)),
-          ZoneOffset.UTC);
+          expr.type(), Values.decode(expr.type(), Values.encode(expr.type(), value)), Zone.UTC);
     }
   }
 

@@ -15,7 +15,7 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
-import java.time.ZoneId;
+import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,7 +32,7 @@ class EncodingsTest {
   @RepeatedTest(10)
   void valuesSurviveEveryFormat(RepetitionInfo repetition) {
     RandomValues random = new RandomValues(repetition.getCurrentRepetition());
-    ZoneId zone = TimeZones.parse("Europe/Amsterdam");
+    Zone zone = TimeZones.parse("Europe/Amsterdam");
     for (int i = 0; i < DRAWS; i++) {
       Layout layout = random.layout();
       List<Object> row = random.row(layout);
