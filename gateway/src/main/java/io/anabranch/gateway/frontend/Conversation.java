@@ -85,6 +85,10 @@ final class Conversation implements AutoCloseable {
     } catch (RuntimeException | StackOverflowError e) {
       report(e);
       skippingToSync = type != 'Q' && type != 'S' && type != 'F';
+      if (skippingToSync) {
+        // A client may wait for this error before it sends Sync, and its Flush will be skipped.
+        output.flush();
+      }
     } finally {
       session.cancellation().finish();
     }

@@ -251,6 +251,10 @@ public final class Work {
     status = inBlock ? Status.FAILED : Status.IDLE;
   }
 
+  public int savepointCount() {
+    return savepoints.size();
+  }
+
   public void savepoint(String name) {
     requireBlock("SAVEPOINT");
     if (savepoints.size() == Limits.NAMED_OBJECTS) {
