@@ -105,6 +105,15 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public long beginLargeCommit(Batch batch, DatabaseId id, long epochMillis) {
+    return position(id);
+  }
+
+  /** Nothing follows a branch's own writes, so they need no marks around them. */
+  @Override
+  public void endLargeCommit(Batch batch, DatabaseId id, long epochMillis) {}
+
+  @Override
   public long mark(Batch batch, long cutId, long epochMillis) {
     throw new UnsupportedOperationException("cuts are made in production");
   }

@@ -15,18 +15,18 @@ import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
-import io.anabranch.shard.leader.Cursors;
-import io.anabranch.shard.leader.DiskWatch;
+import io.anabranch.shard.exec.Cursors;
+import io.anabranch.shard.exec.ScanQueue;
 import io.anabranch.shard.leader.Leader;
-import io.anabranch.shard.leader.LocalShard;
-import io.anabranch.shard.leader.PeerRequests;
-import io.anabranch.shard.leader.ScanQueue;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.shard.term.DiskWatch;
+import io.anabranch.shard.term.LocalShard;
+import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
@@ -137,7 +137,7 @@ final class Replica implements ShardHost, LocalShard {
   }
 
   void startLeading(long term) {
-    leader = new Leader(term, this);
+    leader = new Leader(term, this, scans, cursors);
     standings.startLeading(term);
     role().startLeading();
   }
@@ -207,13 +207,7 @@ final class Replica implements ShardHost, LocalShard {
     return state;
   }
 
-  @Override
-  public ScanQueue scans() {
-    return scans;
-  }
-
-  @Override
-  public Cursors cursors() {
+  Cursors cursors() {
     return cursors;
   }
 

@@ -5,6 +5,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.StateMachine;
+import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;

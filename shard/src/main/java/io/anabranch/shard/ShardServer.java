@@ -10,12 +10,12 @@ import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.leader.LeaderEndpoints;
-import io.anabranch.shard.leader.PeerRequests;
-import io.anabranch.shard.leader.PeerRequests.Possession;
-import io.anabranch.shard.leader.Term;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Trees;
+import io.anabranch.shard.term.PeerRequests;
+import io.anabranch.shard.term.PeerRequests.Possession;
+import io.anabranch.shard.term.Term;
 import io.anabranch.store.Storage;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
@@ -66,7 +66,8 @@ public final class ShardServer implements AutoCloseable {
             config.shard(),
             Set.copyOf(config.replicas().get(config.shard())),
             Set.of(config.kind(), LeaderEndpoints.gatewayOf(config.kind()), NodeKind.CATALOG)));
-    server.registrations.addAll(LeaderEndpoints.register(replica, config.kind(), replica::leader));
+    server.registrations.addAll(
+        LeaderEndpoints.register(replica, replica.cursors(), config.kind(), replica::leader));
     return server;
   }
 

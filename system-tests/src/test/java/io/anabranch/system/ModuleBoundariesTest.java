@@ -70,6 +70,11 @@ class ModuleBoundariesTest {
   }
 
   @Test
+  void theShardServersPackagesFormNoCycle() {
+    slices().matching("io.anabranch.shard.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
   void eachLargeLibraryStaysBehindOneModule() {
     noClasses()
         .that()

@@ -7,7 +7,7 @@ import java.util.List;
 
 /** What one position of a shard's change log records. */
 public sealed interface LogEvent {
-  /** One transaction's changes on this shard. */
+  /** One transaction's changes on this shard, or a slice of a large one's. */
   @WireTag(0xf6a88b)
   record Commit(List<RowChange> changes) implements LogEvent {}
 
@@ -26,4 +26,15 @@ public sealed interface LogEvent {
   /** The build became production's schema. */
   @WireTag(0x257fda)
   record Swapped() implements LogEvent {}
+
+  /**
+   * A transaction committed that is too large for one entry. This is its position. Its changes
+   * follow as commits of their own, among those of other transactions.
+   */
+  @WireTag(0x3b1c57)
+  record LargeBegun() implements LogEvent {}
+
+  /** All the changes of one large transaction have been logged. */
+  @WireTag(0x91e0a4)
+  record LargeEnded() implements LogEvent {}
 }

@@ -152,7 +152,8 @@ public final class MirrorMachine {
         reshaping -> {
           seed.definitions().forEach(reshaping.draft()::define);
           ProductionTables source = seed.checkpoint().tables();
-          ProductionTables next = new ProductionTables(seed.tables(), null, source.lastCutId());
+          ProductionTables next =
+              new ProductionTables(seed.tables(), null, source.lastCutId(), source.largeCommits());
           if (source.shadow() != null) {
             next =
                 next.after(new LogEvent.BuildStarted(source.shadow().change()), reshaping.draft());

@@ -13,9 +13,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Production's tables on one shard and the switch under way, as production and its mirror hold
  * them.
+ *
+ * @param largeCommits how many large commits have begun and not ended, or null for none
  */
-public record ProductionTables(Tables current, @Nullable Shadow shadow, long lastCutId) {
-  public static final ProductionTables NONE = new ProductionTables(Tables.NONE, null, 0);
+public record ProductionTables(
+    Tables current, @Nullable Shadow shadow, long lastCutId, @Nullable Integer largeCommits) {
+  public static final ProductionTables NONE = new ProductionTables(Tables.NONE, null, 0, null);
 
   /** A change that is being built, and the tables that it will give. */
   public record Shadow(SchemaChange change, Tables tables) {}
@@ -25,14 +28,26 @@ public record ProductionTables(Tables current, @Nullable Shadow shadow, long las
     return switch (event) {
       case LogEvent.Commit _ -> throw new IllegalArgumentException("a commit changes only rows");
       case LogEvent.Marker(long cutId) ->
-          new ProductionTables(current, shadow, Math.max(cutId, lastCutId));
+          new ProductionTables(current, shadow, Math.max(cutId, lastCutId), largeCommits);
       case LogEvent.BuildStarted(SchemaChange change) ->
           new ProductionTables(
-              current, new Shadow(change, current.shadow(draft, change)), lastCutId);
-      case LogEvent.BuildCancelled _ -> new ProductionTables(current, null, lastCutId);
+              current, new Shadow(change, current.shadow(draft, change)), lastCutId, largeCommits);
+      case LogEvent.BuildCancelled _ ->
+          new ProductionTables(current, null, lastCutId, largeCommits);
       case LogEvent.Swapped _ ->
-          new ProductionTables(pending().tables().promote(draft), null, lastCutId);
+          new ProductionTables(pending().tables().promote(draft), null, lastCutId, largeCommits);
+      case LogEvent.LargeBegun _ -> withLargeCommits(largeCommitsOpen() + 1);
+      case LogEvent.LargeEnded _ -> withLargeCommits(largeCommitsOpen() - 1);
     };
+  }
+
+  /** While this is above zero, the trees hold part of a transaction. */
+  public int largeCommitsOpen() {
+    return largeCommits == null ? 0 : largeCommits;
+  }
+
+  private ProductionTables withLargeCommits(int count) {
+    return new ProductionTables(current, shadow, lastCutId, count == 0 ? null : count);
   }
 
   public void write(Batch batch, List<RowChange> changes) {

@@ -70,7 +70,9 @@ final class ProductionData {
     ForestDraft draft = new ForestDraft(store.forest(), state.nextId());
     state = new State(tables().after(event, draft), draft.nextId());
     STATE.write(batch, state);
-    if (!(event instanceof LogEvent.Marker)) {
+    if (!(event instanceof LogEvent.Marker
+        || event instanceof LogEvent.LargeBegun
+        || event instanceof LogEvent.LargeEnded)) {
       batch.reshape(draft.forest(tables().trees(), Map.of()));
     }
   }

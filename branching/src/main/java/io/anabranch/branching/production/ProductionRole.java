@@ -74,6 +74,16 @@ public final class ProductionRole implements ShardRole {
   }
 
   @Override
+  public long beginLargeCommit(Batch batch, DatabaseId id, long epochMillis) {
+    return data().record(batch, new LogEvent.LargeBegun(), epochMillis);
+  }
+
+  @Override
+  public void endLargeCommit(Batch batch, DatabaseId id, long epochMillis) {
+    data().record(batch, new LogEvent.LargeEnded(), epochMillis);
+  }
+
+  @Override
   public long mark(Batch batch, long cutId, long epochMillis) {
     return data().record(batch, new LogEvent.Marker(cutId), epochMillis);
   }

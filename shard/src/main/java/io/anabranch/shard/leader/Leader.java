@@ -5,8 +5,28 @@ import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.StateMachine;
+import io.anabranch.shard.commit.Committer;
+import io.anabranch.shard.commit.Coordinator;
+import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.commit.PairCommit;
+import io.anabranch.shard.commit.Participation;
+import io.anabranch.shard.commit.PressureMeter;
+import io.anabranch.shard.exec.Cursors;
+import io.anabranch.shard.exec.Queries;
+import io.anabranch.shard.exec.Reads;
+import io.anabranch.shard.exec.ScanQueue;
+import io.anabranch.shard.exec.Statements;
+import io.anabranch.shard.failover.Orphans;
+import io.anabranch.shard.failover.Succession;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.switching.Gates;
+import io.anabranch.shard.switching.ReplicaSurvey;
+import io.anabranch.shard.switching.Switches;
+import io.anabranch.shard.term.LocalShard;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Deadlocks;
+import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -46,15 +66,15 @@ public final class Leader {
   private long requests;
   private long ticks;
 
-  public Leader(long termNumber, LocalShard shard) {
+  public Leader(long termNumber, LocalShard shard, ScanQueue scans, Cursors cursors) {
     term = new Term(termNumber, shard);
     transactions = new Transactions(term);
     gates = new Gates(term, transactions);
     cuts = new Cuts(term);
     pressure = new PressureMeter(term);
     survey = new ReplicaSurvey(term);
-    var reads = new Reads(term, transactions, gates);
-    queries = new Queries(term, transactions, reads);
+    var reads = new Reads(term, transactions, gates, scans);
+    queries = new Queries(term, transactions, reads, cursors);
     var committer = new Committer(term, transactions, gates, cuts, pressure);
     succession = new Succession(term, transactions);
     statements = new Statements(term, transactions, reads, committer, cuts, succession);

@@ -13,8 +13,13 @@ import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.shard.exec.Cursors;
+import io.anabranch.shard.failover.Introductions;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.LocalShard;
+import io.anabranch.shard.term.PeerRequests;
+import io.anabranch.shard.term.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -41,9 +46,10 @@ public final class LeaderEndpoints {
 
   /** Serves a shard of the given kind. Nodes of the other cluster may only read its schema. */
   public static List<Transport.Registration> register(
-      LocalShard shard, NodeKind kind, Supplier<@Nullable Leader> leader) {
+      LocalShard shard, Cursors cursors, NodeKind kind, Supplier<@Nullable Leader> leader) {
     var endpoints = new LeaderEndpoints(shard, leader);
     endpoints.serveGateways(Set.of(gatewayOf(kind)));
+    endpoints.serveCursors(cursors, Set.of(gatewayOf(kind)));
     endpoints.serveShards(Set.of(kind));
     endpoints.serveSwitches(Set.of(NodeKind.CATALOG), Set.of(NodeKind.CATALOG, kind));
     if (kind == NodeKind.PRODUCTION_SHARD) {
@@ -63,7 +69,7 @@ public final class LeaderEndpoints {
         StatementRequests.Query.class,
         gateways,
         (leader, request) -> leader.queries.query(request));
-    serveCursors(gateways);
+
     serve(
         StatementRequests.Autocommit.class,
         gateways,
@@ -113,8 +119,7 @@ public final class LeaderEndpoints {
   }
 
   /** A replica serves these whether or not it still leads. */
-  private void serveCursors(Set<NodeKind> gateways) {
-    Cursors cursors = shard.cursors();
+  private void serveCursors(Cursors cursors, Set<NodeKind> gateways) {
     serveOnLoop(StatementRequests.Fetch.class, gateways, cursors::fetch);
     serveOnLoop(
         StatementRequests.CloseCursor.class,

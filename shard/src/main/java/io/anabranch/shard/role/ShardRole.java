@@ -34,6 +34,15 @@ public interface ShardRole extends AutoCloseable {
   /** Applies a commit and returns its position. Each key appears once. */
   long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis);
 
+  /**
+   * Starts a commit that is too large for one batch, and returns its position. Its changes follow
+   * through {@link #commit}, a slice at a time, between those of other transactions.
+   */
+  long beginLargeCommit(Batch batch, DatabaseId id, long epochMillis);
+
+  /** Says that the last slice of a large commit has been applied. */
+  void endLargeCommit(Batch batch, DatabaseId id, long epochMillis);
+
   /** Logs a cut's marker and returns its position. */
   long mark(Batch batch, long cutId, long epochMillis);
 

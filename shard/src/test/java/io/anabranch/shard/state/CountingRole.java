@@ -29,6 +29,14 @@ final class CountingRole implements ShardRole, Database {
   }
 
   @Override
+  public long beginLargeCommit(Batch batch, DatabaseId id, long epochMillis) {
+    return commit(batch, id, List.of(), epochMillis);
+  }
+
+  @Override
+  public void endLargeCommit(Batch batch, DatabaseId id, long epochMillis) {}
+
+  @Override
   public long mark(Batch batch, long cutId, long epochMillis) {
     return ++position;
   }

@@ -20,7 +20,7 @@ import io.anabranch.protocol.sql.StatementRequests.CommitPair;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.raft.RaftStatus;
-import io.anabranch.shard.leader.PeerRequests.Decide;
+import io.anabranch.shard.term.PeerRequests.Decide;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -11,7 +11,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.Session;
-import io.anabranch.shard.leader.PeerRequests;
+import io.anabranch.shard.term.PeerRequests;
 import java.nio.file.Path;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;

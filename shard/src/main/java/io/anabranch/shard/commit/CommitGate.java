@@ -1,0 +1,13 @@
+package io.anabranch.shard.commit;
+
+import io.anabranch.model.row.RowChange;
+import io.anabranch.shard.txn.ShardTransaction;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The last check of a commit or a prepare before it is logged. */
+public interface CommitGate {
+  /** Returns what the transaction must wait for, or null if it may be logged in this task. */
+  @Nullable CompletableFuture<Void> obstacle(ShardTransaction transaction, List<RowChange> changes);
+}

@@ -1,0 +1,100 @@
+package io.anabranch.shard.commit;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.CutRequests.Marked;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** This shard's part in cuts: the hold on its cross-shard decisions, and the markers. */
+public final class Cuts {
+  /** Timers run late, and the promise is 100 ms. */
+  private static final Duration HOLD_LIMIT = Duration.ofMillis(90);
+
+  private record Hold(long cutId, CompletableFuture<Void> released) {}
+
+  private final Term term;
+  private @Nullable Hold hold;
+  private long newestHeld;
+  private long newestMarked;
+
+  public Cuts(Term term) {
+    this.term = term;
+    this.newestMarked = term.state().marker().cutId();
+  }
+
+  public StatementRequests.Seen seen() {
+    return new StatementRequests.Seen(newestMarked, term.shard().store().appliedIndex());
+  }
+
+  /** Returns the end of the hold that stands, or null if none does. */
+  public @Nullable CompletableFuture<Void> hold() {
+    return hold == null ? null : hold.released();
+  }
+
+  public boolean stands(long cutId) {
+    return hold != null && hold.cutId() == cutId;
+  }
+
+  /** Starts a hold, once for each id. It replaces an earlier one, whose waiters go first. */
+  public CompletableFuture<Void> startHold(long cutId, BooleanSupplier allowed) {
+    if (cutId <= Math.max(newestHeld, newestMarked)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    newestHeld = cutId;
+    release();
+    var started = new CompletableFuture<Void>();
+    term.later(() -> {
+      if (newestHeld == cutId && cutId > newestMarked && allowed.getAsBoolean()) {
+        hold = new Hold(cutId, new CompletableFuture<>());
+        term.schedule(
+            HOLD_LIMIT,
+            () -> {
+              if (stands(cutId)) {
+                release();
+              }
+            });
+        Failpoints.reach("cut.held");
+      }
+      started.complete(null);
+    });
+    return started;
+  }
+
+  /** Logs a cut's marker if it is newer than any here, so that it precedes whatever comes next. */
+  public void observe(long cutId) {
+    if (cutId > newestMarked) {
+      newestMarked = cutId;
+      term.propose(new ShardCommand.Mark(cutId, stands(cutId), term.epochMillis()))
+          .thenRun(() -> Failpoints.reach("cut.marked"));
+      if (hold != null && hold.cutId() <= cutId) {
+        release();
+      }
+    }
+  }
+
+  public CompletableFuture<Marked> mark(CutRequests.Mark request) {
+    observe(request.cutId());
+    return term.settled()
+        .thenApply(_ -> {
+          ShardState.Marker marker = term.state().marker();
+          return marker.cutId() == request.cutId()
+              ? new Marked(marker.valid(), marker.position())
+              : new Marked(false, 0);
+        });
+  }
+
+  private void release() {
+    Hold released = hold;
+    if (released != null) {
+      hold = null;
+      term.later(() -> released.released().complete(null));
+    }
+  }
+}

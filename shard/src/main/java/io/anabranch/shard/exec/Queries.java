@@ -1,0 +1,73 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests.Query;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.Scan;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves reads that take no locks, up to their first page. */
+public final class Queries {
+  /** A read of at most this many keys costs less than the trip to another thread. */
+  private static final int KEYS_READ_ON_LOOP = 16;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Reads reads;
+  private final Cursors cursors;
+
+  public Queries(Term term, Transactions transactions, Reads reads, Cursors cursors) {
+    this.term = term;
+    this.transactions = transactions;
+    this.reads = reads;
+    this.cursors = cursors;
+  }
+
+  public CompletableFuture<Reply> query(Query query) {
+    return term.confirm().thenCompose(_ -> run(query, false));
+  }
+
+  private CompletableFuture<Reply> run(Query query, boolean waitedForPrepared) {
+    Statement statement = query.statement();
+    ShardTransaction transaction =
+        query.step().token() == 0 ? null : transactions.enter(query.step());
+    CompletableFuture<Void> obstacle = reads.obstacle(statement, transaction);
+    if (obstacle != null) {
+      return obstacle.thenCompose(_ -> run(query, waitedForPrepared));
+    }
+    Database database = term.database(statement.database());
+    if (database.schema().version() != statement.schemaVersion()) {
+      return CompletableFuture.completedFuture(new Reply.Stale(database.schema()));
+    }
+    var compiled =
+        (Compiler.OnTable)
+            transactions
+                .compiler()
+                .compile(statement.database(), database.schema(), statement.plan());
+    if (!waitedForPrepared) {
+      CompletableFuture<Void> prepared =
+          transactions.preparedWrites(statement, compiled.plan().source());
+      if (!prepared.isDone()) {
+        return prepared.thenCompose(_ -> run(query, true));
+      }
+    }
+    boolean misfits = database.hasMisfits(compiled.rules().table().id(), term.shard().store());
+    if (statement.arguments().ranges().isEmpty()
+        && statement.arguments().keys().size() <= KEYS_READ_ON_LOOP) {
+      try (Scan scan = reads.scanHere(statement, compiled, transaction)) {
+        Scan.Slice slice = scan.next(term::nanos);
+        if (!slice.more()) {
+          return CompletableFuture.completedFuture(
+              new Reply.Page(slice.results(), 0, List.of(), null, misfits));
+        }
+      }
+    }
+    return cursors.open(query.step(), () -> reads.scan(statement, compiled, transaction), misfits);
+  }
+}

@@ -1,0 +1,116 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.OwnRows;
+import io.anabranch.shard.query.Scan;
+import io.anabranch.shard.switching.Gates;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Retranslation;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import io.anabranch.shard.txn.WriteSet;
+import io.anabranch.store.StoreReader;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds rows for statements: on the schema that they were planned on, and with their own writes.
+ */
+public final class Reads {
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Gates gates;
+  private final ScanQueue scans;
+
+  public Reads(Term term, Transactions transactions, Gates gates, ScanQueue scans) {
+    this.term = term;
+    this.transactions = transactions;
+    this.gates = gates;
+    this.scans = scans;
+  }
+
+  /**
+   * Returns what must happen before a statement can run, or null. A schema newer than this shard's
+   * proves that the armed attempt was decided COMMIT, since only a shard that swapped can show it.
+   */
+  @Nullable CompletableFuture<Void> obstacle(
+      Statement statement, @Nullable ShardTransaction transaction) {
+    if (statement.schemaVersion() > term.database(statement.database()).schema().version()) {
+      return gates.swapOnProof(statement.database());
+    }
+    if (transaction == null) {
+      return null;
+    }
+    transaction.requireAlive();
+    return Retranslation.ifNeeded(term, transactions, transaction);
+  }
+
+  /** Starts a scan that reads the store directly, and so must finish within this task. */
+  Scan scanHere(
+      Statement statement, Compiler.OnTable compiled, @Nullable ShardTransaction transaction) {
+    return scanOf(term.shard().store(), statement, compiled, transaction);
+  }
+
+  BackgroundScan scan(
+      Statement statement, Compiler.OnTable compiled, @Nullable ShardTransaction transaction) {
+    return scans.open(
+        statement.database(), snapshot -> scanOf(snapshot, statement, compiled, transaction));
+  }
+
+  private Scan scanOf(
+      StoreReader store,
+      Statement statement,
+      Compiler.OnTable compiled,
+      @Nullable ShardTransaction transaction) {
+    TableId table = compiled.rules().table().id();
+    OwnRows own =
+        transaction == null
+            ? OwnRows.NONE
+            : ownRows(transaction.writes().of(table), compiled, statement.arguments());
+    return new Scan(
+        compiled.plan(),
+        statement.arguments(),
+        term.database(statement.database()).table(table, store),
+        own);
+  }
+
+  private static OwnRows ownRows(
+      NavigableMap<Bytes, WriteSet.Write> writes, Compiler.OnTable compiled, Arguments arguments) {
+    if (writes.isEmpty()) {
+      return OwnRows.NONE;
+    }
+    IndexId index = arguments.keys().isEmpty() ? compiled.plan().source().index() : null;
+    Stream<WriteSet.Write> met =
+        index != null
+            ? writes.values().stream()
+            : Stream.concat(
+                arguments.keys().stream().map(writes::get).filter(Objects::nonNull),
+                arguments.ranges().stream()
+                    .flatMap(range -> OwnRows.within(writes, range).values().stream()));
+    var own = new OwnRows(new HashSet<>(), new TreeMap<>());
+    met.map(WriteSet.Write::change)
+        .forEach(change -> {
+          own.written().add(change.key());
+          Bytes row = change.after();
+          if (row != null) {
+            Bytes place =
+                index == null ? change.key() : compiled.rules().entry(index, change.key(), row);
+            if (place != null) {
+              own.rows().put(place, row);
+            }
+          }
+        });
+    return own;
+  }
+}

@@ -1,0 +1,217 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Operation.Locking;
+import io.anabranch.protocol.sql.Operation.OnConflict;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.Tuple;
+import io.anabranch.shard.query.CompiledPlan;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.query.TableRules.UniqueValue;
+import io.anabranch.shard.term.LocalShard;
+import io.anabranch.shard.txn.CommittedRows;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.TableAccess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement does to each of its rows. After a wait for a lock the row is started afresh,
+ * which is the second look that READ COMMITTED asks for.
+ */
+final class RowWork {
+  private static final int MAX_RESULT_BYTES = 96 << 20;
+
+  private final ShardTransaction transaction;
+  private final CompiledPlan plan;
+  private final Arguments arguments;
+  private final TableAccess table;
+  private final TableRules rules;
+  private final LocalShard shard;
+  private final Frame frame;
+  private final boolean returns;
+  private final List<Tuple> results = new ArrayList<>(0);
+  private final List<Bytes> moved = new ArrayList<>(0);
+  private long resultBytes;
+  private long count;
+
+  RowWork(
+      ShardTransaction transaction,
+      CompiledPlan plan,
+      Arguments arguments,
+      TableAccess table,
+      LocalShard shard) {
+    this.transaction = transaction;
+    this.plan = plan;
+    this.arguments = arguments;
+    this.table = table;
+    this.rules = table.rules();
+    this.shard = shard;
+    this.frame = plan.frame(arguments);
+    this.returns = plan.returnsRows();
+  }
+
+  /** Works on a row to insert, or a candidate's key. Returns false if it left the row alone. */
+  boolean apply(Bytes item) {
+    boolean affected =
+        plan.operation() instanceof Operation.Insert insert
+            ? insert(rules.complete(item), insert.onConflict())
+            : change(item);
+    if (affected) {
+      count++;
+    }
+    return affected;
+  }
+
+  void refresh() {
+    table.refresh();
+  }
+
+  boolean satisfied() {
+    return plan.operation() instanceof Operation.Select && arguments.satisfiedBy(count);
+  }
+
+  /** Returns whether to go on without a row that is locked, or throws if that is an error. */
+  boolean skipsLockedRows() {
+    Locking locking =
+        plan.operation() instanceof Operation.Select select ? select.locking() : Locking.WAIT;
+    if (locking == Locking.NOWAIT) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "could not obtain lock on row in relation \"" + rules.table().name() + "\"");
+    }
+    return locking == Locking.SKIP_LOCKED;
+  }
+
+  Reply.Page result(boolean misfits) {
+    return new Reply.Page(results, count, moved, null, misfits);
+  }
+
+  private boolean change(Bytes key) {
+    Bytes row = table.current(key);
+    if (row == null
+        || table.writtenInThisStep(key)
+        || !plan.matches(frame.row(row))
+        || !inIndexRanges(key, row)) {
+      return false;
+    }
+    table.lockRow(key);
+    if (plan.operation() instanceof Operation.Update) {
+      replace(key, row, plan.assign(frame, row));
+    } else {
+      if (plan.operation() instanceof Operation.Delete) {
+        table.write(key, row, null);
+      }
+      output(row);
+    }
+    return true;
+  }
+
+  private boolean inIndexRanges(Bytes key, Bytes row) {
+    IndexId index = plan.source().index();
+    if (index == null || !arguments.keys().isEmpty()) {
+      return true;
+    }
+    Bytes entry = rules.entry(index, key, row);
+    return entry != null
+        && arguments.ranges().stream().anyMatch(range -> CommittedRows.contains(range, entry));
+  }
+
+  private void replace(Bytes key, Bytes before, Bytes assigned) {
+    Bytes after = rules.complete(assigned);
+    if (!plan.assignsShardKey()
+        || rules.shardOf(after, shard.router().shardCount()) == shard.shard()) {
+      table.update(key, before, after);
+    } else if (transaction.autocommit()) {
+      throw SqlException.unsupported("moving a row to another shard outside a transaction");
+    } else {
+      table.write(key, before, null);
+      weigh(after.length());
+      moved.add(after);
+    }
+    output(after);
+  }
+
+  private boolean insert(Bytes row, @Nullable OnConflict onConflict) {
+    Bytes key = rules.key(row);
+    Bytes inTheWay = onConflict == null ? null : conflict(key, row, onConflict.arbiter());
+    if (onConflict == null || inTheWay == null) {
+      table.insert(key, row);
+      output(row);
+      return true;
+    }
+    if (onConflict.assignments().isEmpty()) {
+      return false;
+    }
+    if (table.writtenInThisStep(inTheWay)) {
+      throw new SqlException(
+          SqlState.CARDINALITY_VIOLATION,
+          "ON CONFLICT DO UPDATE command cannot affect row a second time",
+          null,
+          "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
+    }
+    Bytes existing = Objects.requireNonNull(table.current(inTheWay));
+    Frame both = plan.frame(arguments, row).row(existing);
+    if (!plan.matches(both)) {
+      return false;
+    }
+    replace(inTheWay, existing, plan.assign(both, existing));
+    return true;
+  }
+
+  /** Returns the key of a row that is in the way, locked, or null once none can get there. */
+  private @Nullable Bytes conflict(Bytes key, Bytes row, @Nullable IndexId arbiter) {
+    if (arbiter == null || arbiter.equals(rules.table().primaryKey().id())) {
+      table.lockRow(key);
+      if (table.current(key) != null) {
+        return key;
+      }
+    }
+    for (UniqueValue value : rules.uniqueValues(row)) {
+      if (arbiter == null || arbiter.equals(value.index())) {
+        // A row is locked before its values, here as everywhere, or the two orders could deadlock.
+        Bytes holder = table.holderOf(value);
+        if (holder != null) {
+          table.lockRow(holder);
+          return holder;
+        }
+        table.lockValue(value);
+      }
+    }
+    return null;
+  }
+
+  private void output(Bytes row) {
+    if (returns) {
+      Tuple tuple = plan.output(frame.row(row));
+      weigh(tuple.weight());
+      results.add(tuple);
+    }
+  }
+
+  private void weigh(int bytes) {
+    transaction.memory().add(bytes);
+    resultBytes += bytes;
+    if (resultBytes > MAX_RESULT_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a statement that writes or locks may return at most "
+              + (MAX_RESULT_BYTES >> 20)
+              + " MB from one shard");
+    }
+  }
+
+  /** Gives back the memory of the results, which the reply now owns. */
+  void close() {
+    transaction.memory().add(-resultBytes);
+    resultBytes = 0;
+  }
+}

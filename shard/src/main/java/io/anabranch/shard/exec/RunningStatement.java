@@ -1,0 +1,286 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.LockTable;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.TableAccess;
+import io.anabranch.shard.txn.Transactions;
+import io.anabranch.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that writes or locks, from its arrival to its reply. It runs on the loop a few rows
+ * at a time, and between those it may wait for a lock or a scan, or be stopped.
+ */
+final class RunningStatement implements ShardTransaction.Running {
+  private static final int ROWS_PER_TURN = 128;
+  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+  private static final int MANY_ROWS = 32;
+
+  private final Reads reads;
+  private final Transactions transactions;
+  private final Term term;
+  private final ShardTransaction transaction;
+  private final Statement statement;
+  private final long firstVersion;
+  private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+  private @Nullable RowWork work;
+  private Loop.@Nullable Timer lockTimer;
+  private @Nullable BackgroundScan scan;
+  private List<Bytes> items = List.of();
+  private int next;
+  private int locksBeforeItem;
+  private int failingRow = -1;
+  private boolean inserts;
+  private boolean misfits;
+
+  RunningStatement(
+      Term term,
+      Transactions transactions,
+      Reads reads,
+      ShardTransaction transaction,
+      Statement statement,
+      long firstVersion) {
+    this.term = term;
+    this.transactions = transactions;
+    this.reads = reads;
+    this.transaction = transaction;
+    this.statement = statement;
+    this.firstVersion = firstVersion;
+  }
+
+  @Override
+  public long schemaVersion() {
+    return statement.schemaVersion();
+  }
+
+  CompletableFuture<Reply> start() {
+    transaction.statementStarted(this);
+    guarded(this::prepare);
+    return reply;
+  }
+
+  @Override
+  public void stop(Reply reason) {
+    if (!reply.isDone()) {
+      transactions.undoAfter(transaction, transaction.step() - 1);
+      finish(reason);
+    }
+  }
+
+  @Override
+  public void abandon() {
+    closeScan();
+  }
+
+  private void closeScan() {
+    if (scan != null) {
+      scan.close();
+    }
+  }
+
+  private void prepare() {
+    CompletableFuture<Void> obstacle = reads.obstacle(statement, transaction);
+    if (obstacle != null) {
+      after(obstacle, _ -> prepare());
+      return;
+    }
+    Database database = term.database(statement.database());
+    if (database.schema().version() != statement.schemaVersion()) {
+      stop(new Reply.Stale(database.schema()));
+      return;
+    }
+    switch (transactions
+        .compiler()
+        .compile(statement.database(), database.schema(), statement.plan())) {
+      case Compiler.Advisory advisory -> lockAdvisory(advisory.waits());
+      case Compiler.OnTable compiled -> begin(database, compiled);
+    }
+  }
+
+  private void begin(Database database, Compiler.OnTable compiled) {
+    TableId table = compiled.rules().table().id();
+    Operation operation = compiled.plan().operation();
+    if (firstVersion < statement.schemaVersion()
+        && !(operation instanceof Operation.Select)
+        && firstVersion
+            < term.state()
+                .switchOf(statement.database())
+                .history()
+                .rewrittenAt()
+                .getOrDefault(table, 0L)) {
+      throw Transactions.overtaken(
+          "The values of table \""
+              + compiled.rules().table().name()
+              + "\" were rewritten after the transaction first used it.");
+    }
+    transaction.use(table);
+    Store store = term.shard().store();
+    var access =
+        new TableAccess(transactions, transaction, transaction.step(), compiled.rules(), term);
+    Arguments arguments = statement.arguments();
+    work = new RowWork(transaction, compiled.plan(), arguments, access, term.shard());
+    misfits = database.hasMisfits(table, store);
+    inserts = operation instanceof Operation.Insert;
+    if (inserts) {
+      if (arguments.rows().size() >= MANY_ROWS) {
+        access.expectManyNewKeys();
+      }
+      take(arguments.rows());
+      return;
+    }
+    after(
+        transactions.preparedWrites(statement, compiled.plan().source()),
+        _ -> {
+          if (arguments.ranges().isEmpty()
+              && !(operation instanceof Operation.Select select && !select.order().isEmpty())) {
+            take(
+                compiled.plan().source().reverse()
+                    ? arguments.keys().reversed()
+                    : arguments.keys());
+          } else {
+            scan = reads.scan(statement, compiled, transaction);
+            take(List.of());
+          }
+        });
+  }
+
+  private void take(List<Bytes> newItems) {
+    items = newItems;
+    next = 0;
+    locksBeforeItem = transaction.locks().size();
+    workOnItems();
+  }
+
+  private void workOnItems() {
+    RowWork rows = Objects.requireNonNull(work);
+    rows.refresh();
+    long start = term.nanos();
+    for (int turn = 0; next < items.size() && !rows.satisfied(); turn++) {
+      if (turn == ROWS_PER_TURN || (turn > 0 && term.nanos() - start > TURN_NANOS)) {
+        term.later(() -> guarded(this::workOnItems));
+        return;
+      }
+      if (!workOnItem(rows)) {
+        return;
+      }
+      next++;
+      locksBeforeItem = transaction.locks().size();
+    }
+    if (scan != null && scan.hasMore() && !rows.satisfied()) {
+      after(term.onLoop(scan.next()), slice -> take(slice.candidates()));
+    } else {
+      finish(rows.result(misfits));
+    }
+  }
+
+  /** Returns false if the statement now waits for a lock. */
+  private boolean workOnItem(RowWork rows) {
+    failingRow = inserts ? next : -1;
+    try {
+      if (!rows.apply(items.get(next))) {
+        transactions.locks().releaseLatest(transaction, locksBeforeItem);
+      }
+    } catch (LockTable.Busy busy) {
+      if (!rows.skipsLockedRows()) {
+        awaitLock(busy.key(), this::workOnItems);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void lockAdvisory(boolean waits) {
+    long acquired = 0;
+    for (Bytes key : statement.arguments().keys()) {
+      LockKey lock = LockKey.advisory(statement.database(), key);
+      if (transactions.locks().tryAcquire(transaction, lock, transaction.step())) {
+        acquired++;
+      } else if (waits) {
+        awaitLock(lock, () -> lockAdvisory(true));
+        return;
+      }
+    }
+    finish(new Reply.Page(List.of(), acquired, List.of(), null, false));
+  }
+
+  private void awaitLock(LockKey key, Runnable then) {
+    long since = term.nanos();
+    transactions
+        .locks()
+        .await(
+            transaction,
+            key,
+            () -> {
+              transaction.waitedForLock(term.nanos() - since);
+              cancelLockTimer();
+              guarded(then);
+            });
+    if (statement.lockTimeout() != null) {
+      lockTimer =
+          term.schedule(
+              statement.lockTimeout(),
+              () ->
+                  stop(
+                      Reply.Failed.of(
+                          new SqlException(
+                              SqlState.LOCK_NOT_AVAILABLE,
+                              "canceling statement due to lock timeout"),
+                          failingRow)));
+    }
+  }
+
+  private void cancelLockTimer() {
+    if (lockTimer != null) {
+      lockTimer.cancel();
+      lockTimer = null;
+    }
+  }
+
+  private <T> void after(CompletableFuture<T> awaited, Consumer<T> then) {
+    awaited.whenComplete((value, failure) ->
+        guarded(() -> {
+          if (failure != null) {
+            throw term.shard().report(failure);
+          }
+          then.accept(value);
+        }));
+  }
+
+  private void guarded(Runnable part) {
+    try {
+      if (!reply.isDone()) {
+        part.run();
+      }
+    } catch (RuntimeException e) {
+      stop(Reply.Failed.of(term.shard().report(e), failingRow));
+    }
+  }
+
+  private void finish(Reply result) {
+    transaction.statementFinished();
+    cancelLockTimer();
+    closeScan();
+    if (work != null) {
+      work.close();
+    }
+    reply.complete(result);
+  }
+}

@@ -1,0 +1,265 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.Answer;
+import io.anabranch.protocol.sql.StatementRequests.Autocommit;
+import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.protocol.sql.Tuple;
+import io.anabranch.shard.commit.Committer;
+import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.failover.Succession;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.Receipt;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.ShardTransaction.Stage;
+import io.anabranch.shard.txn.Transactions;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves statements that write or lock, each at most once however often it is sent. */
+public final class Statements {
+  /** A gateway hears within this time that its statement is still running. */
+  private static final int CALLER_TICKS = 10;
+
+  private static final int MAX_LOGGED_REPLY_BYTES = 1 << 20;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Reads reads;
+  private final Committer committer;
+  private final Cuts cuts;
+  private final Succession succession;
+
+  public Statements(
+      Term term,
+      Transactions transactions,
+      Reads reads,
+      Committer committer,
+      Cuts cuts,
+      Succession succession) {
+    this.succession = succession;
+    this.term = term;
+    this.transactions = transactions;
+    this.reads = reads;
+    this.committer = committer;
+    this.cuts = cuts;
+  }
+
+  public CompletableFuture<Answer> autocommit(Autocommit request) {
+    cuts.observe(request.seen().cutId());
+    TransactionId id = request.transaction();
+    ShardTransaction running = transactions.find(id);
+    if (running != null) {
+      running.answers().noteRepeated(request.repeated());
+      return attach(running);
+    }
+    Receipt receipt = term.state().receiptOf(id);
+    if (receipt != null) {
+      return CompletableFuture.completedFuture(
+          answer(Objects.requireNonNull(receipt.reply()), receipt.position()));
+    }
+    if (term.state().mayHaveForgotten(id, request.seen().logIndex())) {
+      return CompletableFuture.completedFuture(
+          answer(new Reply.Forgotten(), StatementRequests.NO_POSITION));
+    }
+    ShardTransaction transaction = transactions.begin(id, request.statement().database(), true);
+    transaction.answers().noteRepeated(request.repeated());
+    long version = request.statement().schemaVersion();
+    transaction
+        .answers()
+        .answerStatementWith(
+            new RunningStatement(
+                    term, transactions, reads, transaction, request.statement(), version)
+                .start()
+                .thenCompose(reply ->
+                    transaction.writes().isEmpty()
+                        ? endWithoutCommit(transaction, reply)
+                        : commit(transaction, reply, version)));
+    return attach(transaction);
+  }
+
+  public CompletableFuture<Answer> execute(Execute request) {
+    Step step = request.step();
+    if (step.token() == 0
+        && transactions.find(step.transaction()) == null
+        && !transactions.finished().contains(step.transaction())) {
+      transactions.begin(step.transaction(), request.statement().database(), false);
+    }
+    ShardTransaction transaction = transactions.enter(step);
+    if (transaction.answers().statement() == null) {
+      transaction
+          .answers()
+          .answerStatementWith(
+              new RunningStatement(
+                      term,
+                      transactions,
+                      reads,
+                      transaction,
+                      request.statement(),
+                      request.firstVersion())
+                  .start()
+                  .thenCompose(reply -> {
+                    // A deposed leader's writes are found out at the commit, but nothing else would
+                    // be.
+                    boolean wrote =
+                        reply instanceof Reply.Page && transaction.writes().wroteIn(step.number());
+                    return whenTrue(transaction, !wrote)
+                        .thenCompose(_ -> succession.stepFinished(transaction))
+                        .thenApply(_ ->
+                            new Answer(
+                                reply,
+                                transaction.token(),
+                                transaction.lockWaitNanos(),
+                                StatementRequests.NO_POSITION,
+                                cuts.seen()));
+                  }));
+    }
+    return attach(transaction);
+  }
+
+  public CompletableFuture<Done> rewind(StatementRequests.Rewind request) {
+    if (transactions.find(request.step().transaction()) != null) {
+      transactions.enter(request.step());
+    }
+    return locksFreed();
+  }
+
+  public Done interrupt(StatementRequests.Interrupt request) {
+    ShardTransaction transaction = transactions.find(request.transaction());
+    if (transaction != null) {
+      transactions.stopStatement(
+          transaction,
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    }
+    return Done.DONE;
+  }
+
+  public CompletableFuture<Done> rollback(StatementRequests.Rollback request) {
+    transactions.rollBack(request.transaction());
+    return locksFreed();
+  }
+
+  /** Until the log has it, the next leader would take the locks again. */
+  private CompletableFuture<Done> locksFreed() {
+    return transactions.saves().settled().thenApply(_ -> Done.DONE);
+  }
+
+  public Done keepAlive(StatementRequests.KeepAlive request) {
+    for (TransactionId id : request.transactions()) {
+      ShardTransaction transaction = transactions.find(id);
+      if (transaction != null && transaction.stage() == Stage.OPEN) {
+        transaction.heardFromGateway();
+      }
+    }
+    return Done.DONE;
+  }
+
+  public void tick() {
+    for (ShardTransaction transaction : transactions.all()) {
+      transaction
+          .answers()
+          .answerSlowCaller(
+              CALLER_TICKS, () -> answer(new Reply.Running(), StatementRequests.NO_POSITION));
+      if (transaction.stage() != Stage.OPEN) {
+        continue;
+      }
+      if (transaction.countIdleTick() > Transactions.EXPIRY_TICKS) {
+        abandon(transaction);
+      } else if (transaction.doom() == null
+          && term.shard().role().database(transaction.database()) == null) {
+        transactions.doom(transaction, Term.missingDatabase());
+      }
+    }
+  }
+
+  private void abandon(ShardTransaction transaction) {
+    if (transaction.autocommit()) {
+      transactions.stopStatement(transaction, Transactions.lost());
+    } else {
+      transactions.end(transaction);
+    }
+  }
+
+  private CompletableFuture<Answer> commit(
+      ShardTransaction transaction, Reply reply, long version) {
+    return committer
+        .commit(transaction, loggable(reply), List.of())
+        .thenApply(position -> answer(reply, position))
+        .exceptionallyCompose(failure -> {
+          if (!(Futures.cause(failure) instanceof SqlException refusal)
+              || transaction.stage() != Stage.COMMITTING) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          Database database = term.shard().role().database(transaction.database());
+          boolean swapped = database != null && database.schema().version() > version;
+          return endWithoutCommit(
+              transaction,
+              database != null && swapped
+                  ? new Reply.Stale(database.schema())
+                  : Reply.Failed.of(refusal));
+        });
+  }
+
+  /** If another copy may still arrive, the reply is logged, or that copy could commit after all. */
+  private CompletableFuture<Answer> endWithoutCommit(ShardTransaction transaction, Reply reply) {
+    transaction.logged();
+    transactions.undoAfter(transaction, 0);
+    return whenTrue(transaction, true)
+        .thenCompose(_ ->
+            transaction.answers().mayBeRepeated()
+                ? term.propose(
+                    new ShardCommand.Commit(
+                        transaction.id(),
+                        transaction.database(),
+                        List.of(),
+                        loggable(reply),
+                        List.of(),
+                        term.epochMillis()))
+                : CompletableFuture.completedFuture(0L))
+        .thenApply(_ -> {
+          transactions.end(transaction);
+          return answer(reply, StatementRequests.NO_POSITION);
+        });
+  }
+
+  /** Completes once what the transaction has read may be told to a client. */
+  private CompletableFuture<Void> whenTrue(ShardTransaction transaction, boolean confirm) {
+    CompletableFuture<Void> applied =
+        transaction.takeSawUnapplied() ? term.settled() : CompletableFuture.completedFuture(null);
+
+    return confirm ? applied.thenCompose(_ -> term.confirm()) : applied;
+  }
+
+  private static Reply loggable(Reply reply) {
+    if (reply instanceof Reply.Page page
+        && !page.rows().isEmpty()
+        && page.rows().stream().mapToLong(Tuple::weight).sum() > MAX_LOGGED_REPLY_BYTES) {
+      return new Reply.Failed(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the statement ran, but its result was lost with a shard's leader",
+          null,
+          null,
+          -1);
+    }
+    return reply;
+  }
+
+  private CompletableFuture<Answer> attach(ShardTransaction transaction) {
+    transaction.heardFromGateway();
+    return transaction.answers().attachCaller();
+  }
+
+  private Answer answer(Reply reply, long position) {
+    return new Answer(reply, 0, 0, position, cuts.seen());
+  }
+}

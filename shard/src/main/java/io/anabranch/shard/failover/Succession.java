@@ -1,0 +1,117 @@
+package io.anabranch.shard.failover;
+
+import io.anabranch.raft.StateMachine.HandoverCause;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Saves;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Decides when open transactions are saved for the next leader: all of them before a handover, and
+ * those that sit idle at any time, in case this leader is lost. A short one costs nothing.
+ */
+public final class Succession {
+  private static final int IDLE_TICKS = 2;
+
+  /** Weights are heap. A megabyte is some 1,300 rows of 100 bytes. */
+  private static final long IDLE_WEIGHT_PER_TICK = 1 << 20;
+
+  private static final long IDLE_WEIGHT_IN_ALL = 16 << 20;
+
+  /** Saving more than this at once makes a pause that other writes notice. */
+  private static final long QUICK_WEIGHT = 4 << 20;
+
+  /** How long a requested handover waits for heavy transactions to end, before it saves them. */
+  private static final Duration HEAVY_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration LOOK_AGAIN = Duration.ofMillis(10);
+
+  /** A handover that has timed out may still depose this leader a little later. */
+  private static final int LEAVING_TICKS = 20;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Saves saves;
+  private int leavingTicks;
+
+  public Succession(Term term, Transactions transactions) {
+    this.term = term;
+    this.transactions = transactions;
+    this.saves = transactions.saves();
+  }
+
+  /** Completes once a step's result may be told. A leader that is leaving saves it first. */
+  public CompletableFuture<Void> stepFinished(ShardTransaction transaction) {
+    transaction.saveState().stepFinished();
+    if (leavingTicks == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (saves.isBehind(transaction)) {
+      saves.save(transaction);
+    }
+    return saves.settled();
+  }
+
+  /** Saves what is open, or returns false if the handover is not worth the pause. */
+  public CompletableFuture<Boolean> prepare(HandoverCause cause) {
+    long deadlineNanos = term.nanos() + HEAVY_PATIENCE.toNanos();
+    return cause == HandoverCause.TROUBLE
+        ? prepare(cause, deadlineNanos)
+        : Introductions.make(term).thenCompose(_ -> prepare(cause, deadlineNanos));
+  }
+
+  public void tick() {
+    leavingTicks = Math.max(0, leavingTicks - 1);
+    List<ShardTransaction> all = transactions.all();
+    long held = all.stream().mapToLong(Succession::savedWeight).sum();
+    long allowance = IDLE_WEIGHT_PER_TICK;
+    for (ShardTransaction transaction : all) {
+      long weight = transaction.memory().used();
+      long growth = weight - savedWeight(transaction);
+      if (transaction.saveState().countUnchangedTick() >= IDLE_TICKS
+          && weight <= allowance
+          && held + growth <= IDLE_WEIGHT_IN_ALL
+          && saves.isBehind(transaction)) {
+        saves.save(transaction);
+        allowance -= weight;
+        held += growth;
+      }
+    }
+  }
+
+  private CompletableFuture<Boolean> prepare(HandoverCause cause, long deadlineNanos) {
+    List<ShardTransaction> all = transactions.all();
+    List<ShardTransaction> behind = all.stream().filter(saves::isBehind).toList();
+    boolean heavy =
+        behind.stream().mapToLong(transaction -> transaction.memory().used()).sum() > QUICK_WEIGHT;
+    boolean replaying = all.stream().anyMatch(transaction -> transaction.translating() != null);
+    if ((heavy || replaying) && cause == HandoverCause.PREFERENCE) {
+      return CompletableFuture.completedFuture(false);
+    }
+    if ((heavy || replaying)
+        && cause == HandoverCause.REQUEST
+        && term.nanos() - deadlineNanos < 0) {
+      return term.after(LOOK_AGAIN).thenCompose(_ -> prepare(cause, deadlineNanos));
+    }
+    leavingTicks = LEAVING_TICKS;
+    behind.forEach(saves::save);
+    if (!heavy) {
+      return CompletableFuture.completedFuture(true);
+    }
+    // The handover has no time to wait for so much to be replicated.
+    return saves
+        .settled()
+        .thenApply(_ -> {
+          leavingTicks = LEAVING_TICKS;
+          transactions.all().stream().filter(saves::isBehind).forEach(saves::save);
+          return true;
+        });
+  }
+
+  private static long savedWeight(ShardTransaction transaction) {
+    return transaction.saveState().savedWeight();
+  }
+}

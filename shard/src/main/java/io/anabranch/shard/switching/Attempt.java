@@ -1,0 +1,266 @@
+package io.anabranch.shard.switching;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Loop;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.state.Trees;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt at a switch, as the commits of its database meet it.
+ *
+ * <p>While CHECKING, a write that does not fit ends the attempt, which has not voted yet. Once
+ * ARMED, such a write asks for ABORT and waits for the decision, and so does the attempt itself if
+ * it stays armed too long. While SWAPPING, commits wait for one log entry.
+ */
+final class Attempt {
+  /**
+   * How long a write waits for a decision. If COMMIT comes at the last moment, the write still
+   * waits for the swap's entry, which gets the rest of the promised 300 ms.
+   */
+  private static final Duration BLOCK_LIMIT = Duration.ofMillis(170);
+
+  private static final Duration ARMED_LIMIT = Duration.ofSeconds(2);
+
+  /** A branch's shards search for misfits as they arm, so they arm further apart. */
+  private static final Duration BRANCH_ARMED_LIMIT = Duration.ofSeconds(10);
+
+  /**
+   * Checking more rows in one task would hold up other writes, so the attempt gives way instead.
+   */
+  private static final int MAX_CHECKED_ROWS = 10_000;
+
+  private enum Stage {
+    CHECKING,
+    ARMED,
+    SWAPPING,
+    OVER
+  }
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Gates gates;
+  private final DatabaseId database;
+  private final long switchId;
+  private final long number;
+  private final SchemaChange change;
+  private final FitCheck check;
+  private final CompletableFuture<Void> over = new CompletableFuture<>();
+  private Stage stage = Stage.CHECKING;
+  private boolean objecting;
+
+  Attempt(
+      Term term,
+      Transactions transactions,
+      Gates gates,
+      DatabaseId database,
+      SwitchRecord record,
+      long number) {
+    this.term = term;
+    this.transactions = transactions;
+    this.gates = gates;
+    this.database = database;
+    this.switchId = record.switchId();
+    this.number = number;
+    this.change = record.change();
+    this.check = new FitCheck(term, transactions.locks(), database, change);
+  }
+
+  boolean is(long id, long attempt) {
+    return switchId == id && number == attempt;
+  }
+
+  long switchId() {
+    return switchId;
+  }
+
+  /** Completes, in a task of its own, once the attempt has swapped or ended. */
+  CompletableFuture<Void> over() {
+    return over;
+  }
+
+  /**
+   * Votes, if all that was logged unchecked turns out to fit. The second wait is for checked
+   * commits, which may have collided with an unchecked one that the shadows did not show yet.
+   */
+  CompletableFuture<Void> arm(long rows, Supplier<CompletableFuture<Misfit.Listing>> misfits) {
+    Failpoints.reach("switch.arming");
+    return term.settled()
+        .thenCompose(_ -> {
+          if (stage == Stage.CHECKING && !(shadowsComplete() && preparedFit())) {
+            end();
+          }
+          return term.settled();
+        })
+        .thenCompose(_ ->
+            stage == Stage.CHECKING
+                ? misfits.get()
+                : CompletableFuture.completedFuture(Misfit.Listing.NONE))
+        .thenCompose(listing ->
+            stage == Stage.CHECKING && listing.count() == 0
+                ? vote(rows)
+                : CompletableFuture.<Void>completedFuture(null))
+        .whenComplete((_, _) -> {
+          if (stage == Stage.CHECKING) {
+            end();
+          }
+        });
+  }
+
+  /** Takes over an attempt that an earlier leader armed. */
+  void resume() {
+    prepared().forEach(transaction -> check.reclaim(transaction, transaction.writes().changes()));
+    armed();
+  }
+
+  /** Returns what a commit must wait for, or null if it may be logged in this task. */
+  @Nullable CompletableFuture<Void> obstacle(
+      ShardTransaction transaction, List<RowChange> changes) {
+    if (stage == Stage.SWAPPING) {
+      return blockUntil(over);
+    }
+    long rows = check.touching(changes);
+    if (rows == 0
+        || (rows <= MAX_CHECKED_ROWS && shadowsComplete() && check.fits(transaction, changes))) {
+      return null;
+    }
+    if (stage == Stage.CHECKING) {
+      end();
+      return null;
+    }
+    object();
+    var released = new CompletableFuture<Void>();
+    Loop.Timer deadline =
+        term.schedule(
+            BLOCK_LIMIT,
+            () -> {
+              if (stage == Stage.ARMED) {
+                released.completeExceptionally(
+                    Transactions.overtaken(
+                        "The write does not fit a schema that is being switched to, and the shard that decides the switch is out of reach."));
+              }
+            });
+    over.thenRun(() -> {
+      deadline.cancel();
+      released.complete(null);
+    });
+    return blockUntil(released);
+  }
+
+  /** Asks for ABORT, and carries out whatever has been decided. */
+  void object() {
+    if (stage == Stage.CHECKING) {
+      end();
+    } else if (stage == Stage.ARMED && !objecting) {
+      objecting = true;
+      Failpoints.reach("switch.objecting");
+      term.call(
+              SwitchRequests.DECISION_SHARD,
+              new SwitchRequests.Decide(database, switchId, number, Outcome.ABORT),
+              Router.PATIENCE)
+          .whenComplete((outcome, failure) -> {
+            objecting = false;
+            if (failure == null) {
+              finish(outcome);
+            } else {
+              term.schedule(Term.TICK, this::object);
+            }
+          });
+    }
+  }
+
+  void finish(Outcome outcome) {
+    if (outcome == Outcome.COMMIT && stage == Stage.ARMED) {
+      swap();
+    } else if (outcome == Outcome.ABORT && (stage == Stage.ARMED || stage == Stage.CHECKING)) {
+      Failpoints.reach("switch.disarming");
+      // Whatever is let go now follows this entry in the log, so it need not wait for it.
+      term.propose(
+          new ShardCommand.Disarm(database, switchId, number, gates.longestBlockMicros(database)));
+      end();
+    }
+  }
+
+  void end() {
+    if (stage != Stage.OVER) {
+      stage = Stage.OVER;
+      gates.remove(database, this);
+      term.later(() -> over.complete(null));
+    }
+  }
+
+  private CompletableFuture<Void> vote(long rows) {
+    armed();
+    return term.propose(new ShardCommand.Arm(database, switchId, number, rows))
+        .thenRun(() -> {
+          if (term.state().switchOf(database).armedFor(switchId, number)) {
+            Failpoints.reach("switch.armed");
+          } else if (stage == Stage.ARMED) {
+            end();
+          }
+        });
+  }
+
+  private void armed() {
+    stage = Stage.ARMED;
+    term.schedule(
+        database.equals(DatabaseId.PRODUCTION) ? ARMED_LIMIT : BRANCH_ARMED_LIMIT, this::object);
+  }
+
+  private void swap() {
+    stage = Stage.SWAPPING;
+    Failpoints.reach("switch.swapping");
+    term.propose(
+            new ShardCommand.Swap(
+                database, switchId, number, gates.longestBlockMicros(database), term.epochMillis()))
+        .thenRun(() -> {
+          if (term.shard().role().database(database) != null
+              && term.state().switchOf(database).history().switchId() == switchId) {
+            transactions.swapped(database, change);
+            Failpoints.reach("switch.swapped");
+          }
+          end();
+        });
+  }
+
+  private CompletableFuture<Void> blockUntil(CompletableFuture<Void> released) {
+    long since = term.nanos();
+    return released.whenComplete((_, _) -> gates.blocked(database, term.nanos() - since));
+  }
+
+  private boolean preparedFit() {
+    return prepared().stream()
+                .mapToLong(transaction -> check.touching(transaction.writes().changes()))
+                .sum()
+            <= MAX_CHECKED_ROWS
+        && prepared().stream()
+            .allMatch(transaction -> check.fits(transaction, transaction.writes().changes()));
+  }
+
+  private List<ShardTransaction> prepared() {
+    return transactions.prepared().stream()
+        .filter(transaction -> transaction.database().equals(database))
+        .toList();
+  }
+
+  private boolean shadowsComplete() {
+    Database present = term.database(database);
+    return present.switchPlanned() && Trees.complete(term.shard().store(), present.switchTrees());
+  }
+}

@@ -1,0 +1,106 @@
+package io.anabranch.shard.switching;
+
+import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.shard.commit.CommitGate;
+import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Timer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts that are under way, at most one for each database, and how long they held writes.
+ */
+public final class Gates implements CommitGate {
+  private static final Timer BLOCKS = Metrics.timer("anabranch.switch.block");
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Map<DatabaseId, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<DatabaseId, Long> longestBlockNanos = new HashMap<>();
+
+  public Gates(Term term, Transactions transactions) {
+    this.term = term;
+    this.transactions = transactions;
+  }
+
+  /** Takes over the attempts that earlier leaders armed. */
+  public void resume() {
+    term.state()
+        .switches()
+        .all()
+        .forEach((database, record) -> {
+          if (record.phase() == SwitchRequests.Phase.ARMED
+              && term.shard().role().database(database) != null) {
+            start(database, record, record.attempt()).resume();
+          }
+        });
+  }
+
+  Attempt start(DatabaseId database, SwitchRecord record, long number) {
+    var attempt = new Attempt(term, transactions, this, database, record, number);
+    attempts.put(database, attempt);
+    return attempt;
+  }
+
+  @Nullable Attempt attempt(DatabaseId database) {
+    return attempts.get(database);
+  }
+
+  public boolean isEmpty() {
+    return attempts.isEmpty();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Void> obstacle(
+      ShardTransaction transaction, List<RowChange> changes) {
+    Attempt attempt = attempts.get(transaction.database());
+    return attempt == null ? null : attempt.obstacle(transaction, changes);
+  }
+
+  /** Only a deposed leader can be shown a newer schema without being armed for it. */
+  public CompletableFuture<Void> swapOnProof(DatabaseId database) {
+    Attempt attempt = attempts.get(database);
+    if (attempt == null) {
+      throw Transactions.overtaken(
+          "Shard "
+              + term.shard().shard()
+              + " does not know the schema that the statement was planned on.");
+    }
+    attempt.finish(Outcome.COMMIT);
+    return attempt.over();
+  }
+
+  void blocked(DatabaseId database, long nanos) {
+    BLOCKS.record(nanos, TimeUnit.NANOSECONDS);
+    longestBlockNanos.merge(database, nanos, Math::max);
+  }
+
+  long longestBlockMicros(DatabaseId database) {
+    return TimeUnit.NANOSECONDS.toMicros(longestBlockNanos.getOrDefault(database, 0L));
+  }
+
+  /** Ends the database's attempt and its count, because its switch is gone. */
+  void forget(DatabaseId database) {
+    Attempt attempt = attempts.get(database);
+    if (attempt != null) {
+      attempt.end();
+    }
+    longestBlockNanos.remove(database);
+  }
+
+  void remove(DatabaseId database, Attempt attempt) {
+    attempts.remove(database, attempt);
+  }
+}

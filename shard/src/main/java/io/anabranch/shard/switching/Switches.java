@@ -1,0 +1,301 @@
+package io.anabranch.shard.switching;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Loop;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves the catalog's {@link SwitchRequests}. */
+public final class Switches {
+  private static final int MAX_WATCH_MILLIS = 10_000;
+
+  private record Watcher(DatabaseId database, long switchId, CompletableFuture<Void> woken) {}
+
+  private final Term term;
+  private final Gates gates;
+  private final Cuts cuts;
+  private final Readiness readiness;
+  private final List<Watcher> watchers = new ArrayList<>();
+  private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
+
+  public Switches(Term term, Gates gates, Cuts cuts, ReplicaSurvey survey) {
+    this.term = term;
+    this.gates = gates;
+    this.cuts = cuts;
+    this.readiness = new Readiness(term, survey, this::changed);
+  }
+
+  public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
+    DatabaseId id = request.database();
+    term.database(id);
+    SwitchRecord record = term.state().switchOf(id);
+    if (request.switchId() <= record.switchId()) {
+      return report(id, request.switchId());
+    }
+    Attempt earlier = gates.attempt(id);
+    if (earlier != null) {
+      earlier.object();
+      return earlier.over().thenCompose(_ -> term.settled()).thenCompose(_ -> begin(request));
+    }
+    if (record.active()) {
+      term.propose(new ShardCommand.Cancel(id, record.switchId(), term.epochMillis()));
+    }
+    forget(id);
+    return term.propose(
+            new ShardCommand.Begin(id, request.switchId(), request.plan(), term.epochMillis()))
+        .thenCompose(_ -> {
+          if (term.state().switchOf(id).switchId() < request.switchId()) {
+            String failure =
+                "shard %d has schema version %d, not %d"
+                    .formatted(
+                        term.shard().shard(),
+                        term.database(id).schema().version(),
+                        request.plan().fromVersion());
+            return CompletableFuture.completedFuture(
+                new Progress(Phase.FAILED, 0, 0, 0, Misfit.Listing.NONE, 0, 0, failure));
+          }
+          Attempt late = gates.attempt(id);
+          if (late != null && late.switchId() < request.switchId()) {
+            late.end();
+          }
+          Failpoints.reach("switch.begun");
+          return progress(id, request.switchId());
+        });
+  }
+
+  public CompletableFuture<Progress> watch(SwitchRequests.Watch request) {
+    var watcher = new Watcher(request.database(), request.switchId(), new CompletableFuture<>());
+    if (request.waitMillis() <= 0 || !underWay(watcher)) {
+      return report(request.database(), request.switchId());
+    }
+    watchers.add(watcher);
+    Loop.Timer timer =
+        term.schedule(
+            Duration.ofMillis(Math.min(request.waitMillis(), MAX_WATCH_MILLIS)),
+            () -> watcher.woken().complete(null));
+    return watcher
+        .woken()
+        .thenCompose(_ -> {
+          timer.cancel();
+          watchers.remove(watcher);
+          return report(request.database(), request.switchId());
+        });
+  }
+
+  public CompletableFuture<Progress> arm(SwitchRequests.Arm request) {
+    DatabaseId id = request.database();
+    CompletableFuture<Void> obstacle = arming.get(id);
+    if (obstacle == null && id.equals(DatabaseId.PRODUCTION)) {
+      // No cut may fall inside a swap.
+      obstacle = cuts.hold();
+    }
+    if (obstacle != null) {
+      return obstacle.thenCompose(_ -> arm(request));
+    }
+    Attempt other = gates.attempt(id);
+    if (other != null && !other.is(request.switchId(), request.attempt())) {
+      return armAfter(other, request);
+    }
+    SwitchRecord record = term.state().switchOf(id);
+    if (other != null
+        || phase(id, request.switchId()) != Phase.READY
+        || request.attempt() <= record.attempt()) {
+      return vote(request);
+    }
+    var done = new CompletableFuture<Void>();
+    arming.put(id, done);
+    return gates
+        .start(id, record, request.attempt())
+        .arm(
+            readiness.progress(id, Phase.READY, Misfit.Listing.NONE, 0).rowsTotal(),
+            () -> readiness.misfits(id))
+        .whenComplete((_, _) -> {
+          arming.remove(id);
+          term.later(() -> done.complete(null));
+        })
+        .thenCompose(_ -> vote(request));
+  }
+
+  public CompletableFuture<Outcome> decide(SwitchRequests.Decide request) {
+    if (term.shard().shard() != SwitchRequests.DECISION_SHARD) {
+      throw new IllegalArgumentException(
+          "shard " + term.shard().shard() + " holds no decision records");
+    }
+    Failpoints.reach("switch.deciding");
+    return term.propose(
+            new ShardCommand.Decide(
+                request.database(), request.switchId(), request.attempt(), request.proposed()))
+        .thenApply(_ -> {
+          Failpoints.reach("switch.decided");
+          Outcome outcome =
+              term.state()
+                  .switchOf(request.database())
+                  .outcome(request.switchId(), request.attempt());
+          Attempt attempt = gates.attempt(request.database());
+          if (outcome == Outcome.ABORT
+              && attempt != null
+              && attempt.is(request.switchId(), request.attempt())) {
+            attempt.finish(outcome);
+          }
+          return outcome;
+        });
+  }
+
+  public CompletableFuture<Progress> finish(SwitchRequests.Finish request) {
+    DatabaseId id = request.database();
+    Attempt attempt = gates.attempt(id);
+    CompletableFuture<?> finished = CompletableFuture.completedFuture(null);
+    if (attempt != null && attempt.is(request.switchId(), request.attempt())) {
+      attempt.finish(request.outcome());
+      finished = attempt.over();
+    } else if (request.outcome() == Outcome.ABORT) {
+      finished =
+          term.propose(
+              new ShardCommand.Disarm(
+                  id, request.switchId(), request.attempt(), gates.longestBlockMicros(id)));
+    }
+    return finished
+        .thenCompose(_ -> term.settled())
+        .thenCompose(_ -> report(id, request.switchId()));
+  }
+
+  public CompletableFuture<Progress> cancel(SwitchRequests.Cancel request) {
+    DatabaseId id = request.database();
+    Failpoints.reach("switch.cancelling");
+    return term.propose(new ShardCommand.Cancel(id, request.switchId(), term.epochMillis()))
+        .thenCompose(_ -> {
+          SwitchRecord record = term.state().switchOf(id);
+          if (term.shard().role().database(id) == null) {
+            return CompletableFuture.completedFuture(
+                new Progress(Phase.CANCELLED, 0, 0, 0, Misfit.Listing.NONE, 0, 0, null));
+          }
+          if (record.active() && record.switchId() == request.switchId()) {
+            return finish(
+                new SwitchRequests.Finish(
+                    id, record.switchId(), record.decision().committed(), Outcome.COMMIT));
+          }
+          Attempt attempt = gates.attempt(id);
+          if (attempt != null
+              && attempt.switchId() == request.switchId()
+              && record.phase() == Phase.CANCELLED) {
+            attempt.end();
+          }
+          if (!record.active()) {
+            readiness.forget(id);
+          }
+          Failpoints.reach("switch.cancelled");
+          changed();
+          return progress(id, request.switchId());
+        });
+  }
+
+  /** Looks again at builds, and at those who watch them. */
+  public void changed() {
+    for (Watcher watcher : List.copyOf(watchers)) {
+      if (!underWay(watcher)) {
+        watcher.woken().complete(null);
+      }
+    }
+  }
+
+  /** Frees what is held in memory for a database's switch. */
+  public void forget(DatabaseId id) {
+    gates.forget(id);
+    readiness.forget(id);
+  }
+
+  /** An earlier attempt must have ended before the next is tried, and a later one refuses this. */
+  private CompletableFuture<Progress> armAfter(Attempt other, SwitchRequests.Arm request) {
+    if (other.switchId() != request.switchId()
+        || term.state().switchOf(request.database()).attempt() > request.attempt()) {
+      return vote(request);
+    }
+    other.object();
+    return other.over().thenCompose(_ -> term.settled()).thenCompose(_ -> arm(request));
+  }
+
+  /** Says ARMED only of the attempt that was asked for. */
+  private CompletableFuture<Progress> vote(SwitchRequests.Arm request) {
+    DatabaseId id = request.database();
+    return term.confirm()
+        .thenCompose(_ -> {
+          SwitchRecord record = term.state().switchOf(id);
+          if (phase(id, request.switchId()) == Phase.ARMED
+              && record.attempt() != request.attempt()) {
+            return CompletableFuture.completedFuture(
+                readiness.progress(id, Phase.READY, Misfit.Listing.NONE, longestBlockMicros(id)));
+          }
+          return progress(id, request.switchId());
+        });
+  }
+
+  private boolean underWay(Watcher watcher) {
+    Phase phase =
+        term.shard().role().database(watcher.database()) == null
+            ? Phase.CANCELLED
+            : phase(watcher.database(), watcher.switchId());
+    return phase == Phase.BUILDING || phase == Phase.VERIFYING;
+  }
+
+  private Phase phase(DatabaseId id, long switchId) {
+    term.database(id);
+    SwitchRecord record = term.state().switchOf(id);
+    if (record.history().switchId() == switchId) {
+      return Phase.SWAPPED;
+    }
+    if (record.switchId() != switchId) {
+      return record.switchId() < switchId ? Phase.UNKNOWN : Phase.CANCELLED;
+    }
+    return record.phase() == Phase.BUILDING ? readiness.phase(id) : record.phase();
+  }
+
+  private CompletableFuture<Progress> report(DatabaseId id, long switchId) {
+    return term.confirm().thenCompose(_ -> progress(id, switchId));
+  }
+
+  private CompletableFuture<Progress> progress(DatabaseId id, long switchId) {
+    Phase phase = phase(id, switchId);
+    SwitchRecord record = term.state().switchOf(id);
+    if (!record.active() || record.switchId() != switchId) {
+      long rows = record.switchId() == switchId ? record.rows() : 0;
+      long position = phase == Phase.SWAPPED ? record.history().position() : 0;
+      long block = record.switchId() == switchId ? longestBlockMicros(id) : 0;
+      return CompletableFuture.completedFuture(
+          new Progress(phase, rows, rows, 0, Misfit.Listing.NONE, position, block, null));
+    }
+    Progress built = readiness.progress(id, phase, Misfit.Listing.NONE, longestBlockMicros(id));
+    if (phase != Phase.READY) {
+      return CompletableFuture.completedFuture(built);
+    }
+    return readiness
+        .misfits(id)
+        .thenApply(misfits ->
+            new Progress(
+                phase,
+                built.rowsCopied(),
+                built.rowsTotal(),
+                built.bytesCopied(),
+                misfits,
+                0,
+                built.longestBlockMicros(),
+                null));
+  }
+
+  private long longestBlockMicros(DatabaseId id) {
+    return Math.max(term.state().switchOf(id).longestBlockMicros(), gates.longestBlockMicros(id));
+  }
+}

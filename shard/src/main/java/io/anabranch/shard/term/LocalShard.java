@@ -1,0 +1,51 @@
+package io.anabranch.shard.term;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import io.anabranch.protocol.Router;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.store.Store;
+import java.util.List;
+
+/** The replica, as its leader's parts see it. Methods are for the loop. */
+public interface LocalShard {
+  int shard();
+
+  Loop loop();
+
+  Scheduler scheduler();
+
+  Store store();
+
+  ShardRole role();
+
+  ShardState state();
+
+  TreeDigests digests();
+
+  DiskWatch disks();
+
+  RaftGroup<Long> raft();
+
+  /** Returns the way to the other shards of this cluster. */
+  Router router();
+
+  /** Returns the other replicas of this shard. */
+  List<NodeId> peers();
+
+  Transport transport();
+
+  /** Says what some proposed bytes hold, so that applying them here needs no decoding. */
+  void proposing(Bytes encoded, ShardCommand command);
+
+  /** Returns the error that a client gets for a failure, and starts a repair if one is needed. */
+  SqlException report(Throwable failure);
+}

@@ -1,0 +1,87 @@
+package io.anabranch.shard.term;
+
+import io.anabranch.base.WireTag;
+import io.anabranch.net.Done;
+import io.anabranch.net.Message;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the shards of one cluster, and the replicas of one shard, send each other. */
+public final class PeerRequests {
+  private PeerRequests() {}
+
+  /** Asks a participant to promise that it can commit. */
+  public record Prepare(StatementRequests.Step step, int decider) implements Request<Done> {}
+
+  /**
+   * Asks for a decision, from the only participant, which has prepared. The answer has the deciding
+   * shard's position alone.
+   */
+  public record Decide(StatementRequests.Commit commit)
+      implements Request<StatementRequests.Committed> {}
+
+  /** Tells a participant the decision. The answer is its position, if it wrote. */
+  public record Conclude(TransactionId transaction, boolean commit, long cutId)
+      implements Request<ShardRequests.Position> {}
+
+  /** Asks the deciding shard what became of a transaction. */
+  public record Inquire(TransactionId transaction) implements Request<Verdict> {}
+
+  /** A deciding shard's answer. It tells of a commit by {@link Conclude} itself. */
+  public enum Verdict {
+    @WireTag(0x39cf9b)
+    ABORTED,
+    @WireTag(0xef002a)
+    WAIT
+  }
+
+  /** Asks a follower, which may soon lead, to connect with the leaders of other shards. */
+  public record Meet(List<Integer> shards) implements Request<Done> {}
+
+  /** Asks a leader to connect with the sender, a replica of the given shard. */
+  public record Greet(NodeId from, int shard) implements Request<Done> {}
+
+  /** Asks who waits for whom. */
+  public record ListWaits() implements Request<Waits> {}
+
+  /** One wait for a lock. Its number tells it from any other wait of the same two. */
+  public record WaitsFor(TransactionId waiter, TransactionId holder, long number) {}
+
+  /** All the waits on one shard. */
+  public record Waits(List<WaitsFor> edges) {}
+
+  /** Asks a replica whether it has some trees. */
+  public record HasTrees(List<TreeId> trees) implements Request<Possession> {}
+
+  /** Whether a replica has some trees. */
+  public enum Possession {
+    @WireTag(0x066f91)
+    READY,
+    @WireTag(0x38ef37)
+    BUILDING,
+    @WireTag(0x4e0f05)
+    FAILED
+  }
+
+  /** Asks a replica what it noted at a digest entry. */
+  public record ReadDigests(long logIndex) implements Request<Digests> {}
+
+  /** The digests are null if the entry is not applied, or found the trees incomplete. */
+  public record Digests(boolean applied, @Nullable List<TreeDigests.Digest> digests) {}
+
+  /** Tells a replica that its trees differ from those of a majority. */
+  public record Discard(String reason) implements Message {}
+
+  /** Tells the other replicas, for as long as it is so, that the sender is short of disk. */
+  public record ShortOfDisk() implements Message {}
+
+  /** Tells a follower how the leader's write latency compares with its usual value. */
+  public record Pressure(double ratio) implements Message {}
+}

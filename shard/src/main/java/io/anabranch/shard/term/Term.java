@@ -1,0 +1,162 @@
+package io.anabranch.shard.term;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One spell of leadership, and the only way that a leader's parts reach the log and the loop. Once
+ * it has ended none of their tasks runs again, so whatever they held in memory dies with it.
+ */
+public final class Term {
+  /**
+   * How often a leader does its periodic work. Timeouts count ticks, so a pause expires nothing.
+   */
+  public static final Duration TICK = Duration.ofMillis(100);
+
+  private static final int BRIEF_COMMAND_BYTES = 2048;
+
+  private final long number;
+  private final LocalShard shard;
+  private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
+  private final Set<Integer> partners = new TreeSet<>();
+  private long bytesInFlight;
+  private boolean ended;
+
+  public Term(long number, LocalShard shard) {
+    this.number = number;
+    this.shard = shard;
+  }
+
+  public long number() {
+    return number;
+  }
+
+  public LocalShard shard() {
+    return shard;
+  }
+
+  public ShardState state() {
+    return shard.state();
+  }
+
+  public long nanos() {
+    return shard.scheduler().nanos();
+  }
+
+  public long epochMillis() {
+    return shard.scheduler().epochMillis();
+  }
+
+  /** Returns a database that exists, or fails with 3D000. */
+  public Database database(DatabaseId id) {
+    Database database = shard.role().database(id);
+    if (database == null) {
+      throw missingDatabase();
+    }
+    return database;
+  }
+
+  public static SqlException missingDatabase() {
+    return new SqlException(SqlState.INVALID_CATALOG_NAME, "the branch does not exist");
+  }
+
+  /** Logs a command. Commands apply in this order, and if one fails then all later ones do. */
+  public CompletableFuture<Long> propose(ShardCommand command) {
+    return propose(command, false);
+  }
+
+  /**
+   * Logs a command.
+   *
+   * @param fewRows whether it and its future touch only a few rows and locks
+   */
+  public CompletableFuture<Long> propose(ShardCommand command, boolean fewRows) {
+    Bytes encoded = Wire.encode(ShardCommand.class, command);
+    bytesInFlight += encoded.length();
+    shard.proposing(encoded, command);
+    boolean brief = fewRows && encoded.length() <= BRIEF_COMMAND_BYTES;
+    lastProposal =
+        brief ? shard.raft().proposeBrief(number, encoded) : shard.raft().propose(number, encoded);
+    return lastProposal.whenComplete((_, _) -> bytesInFlight -= encoded.length());
+  }
+
+  public long bytesInFlight() {
+    return bytesInFlight;
+  }
+
+  /** Completes once all that has been proposed is applied, and its proposers have been told. */
+  public CompletableFuture<Void> settled() {
+    return lastProposal.isDone()
+        ? lastProposal.thenApply(_ -> null)
+        : onLoop(lastProposal).thenApply(_ -> null);
+  }
+
+  /** Completes once it is certain that no other replica led at the call. */
+  public CompletableFuture<Void> confirm() {
+    return shard.raft().readBarrier(number);
+  }
+
+  /** Runs a task after the present one, so that it never sees a step half done. */
+  public void later(Runnable task) {
+    shard.loop().execute(() -> run(task));
+  }
+
+  public Loop.Timer schedule(Duration delay, Runnable task) {
+    return shard.loop().schedule(delay, () -> run(task));
+  }
+
+  public CompletableFuture<Void> after(Duration delay) {
+    var passed = new CompletableFuture<Void>();
+    schedule(delay, () -> passed.complete(null));
+    return passed;
+  }
+
+  /** Returns a future that follows another in a task of its own, unless the term has ended. */
+  public <T> CompletableFuture<T> onLoop(CompletableFuture<T> elsewhere) {
+    var here = new CompletableFuture<T>();
+    elsewhere.whenComplete((value, failure) ->
+        later(() -> {
+          if (failure == null) {
+            here.complete(value);
+          } else {
+            here.completeExceptionally(Futures.cause(failure));
+          }
+        }));
+    return here;
+  }
+
+  /** Sends a request to the leader of a shard of this cluster. */
+  public <R> CompletableFuture<R> call(int to, Request<R> request, Duration patience) {
+    partners.add(to);
+    return onLoop(shard.router().call(to, request, patience));
+  }
+
+  /** Returns the other shards that this leader has called. */
+  public List<Integer> partners() {
+    return partners.stream().filter(other -> other != shard.shard()).toList();
+  }
+
+  public void end() {
+    ended = true;
+  }
+
+  private void run(Runnable task) {
+    if (!ended) {
+      task.run();
+    }
+  }
+}

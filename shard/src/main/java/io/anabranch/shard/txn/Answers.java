@@ -1,0 +1,82 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.net.Done;
+import io.anabranch.protocol.sql.StatementRequests.Answer;
+import io.anabranch.protocol.sql.StatementRequests.Committed;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answers to a transaction's present statement, its prepare and its commit. A request that is
+ * repeated gets the answer of its first copy.
+ */
+public final class Answers {
+  private @Nullable CompletableFuture<Answer> statement;
+  private @Nullable CompletableFuture<Done> prepare;
+  private @Nullable CompletableFuture<Committed> commit;
+
+  /**
+   * The latest request that waits for the statement, which is told to ask again if that is slow.
+   */
+  private @Nullable CompletableFuture<Answer> caller;
+
+  private int callerTicks;
+  private boolean repeated;
+
+  Answers() {}
+
+  public @Nullable CompletableFuture<Answer> statement() {
+    return statement;
+  }
+
+  public void answerStatementWith(CompletableFuture<Answer> answer) {
+    statement = answer;
+  }
+
+  void forgetStatement() {
+    statement = null;
+  }
+
+  /** Returns the statement's answer for one more copy of its request. */
+  public CompletableFuture<Answer> attachCaller() {
+    caller = Objects.requireNonNull(statement).copy();
+    callerTicks = 0;
+    return caller;
+  }
+
+  /** Counts a tick, and gives the latest caller an interim answer once it has waited so many. */
+  public void answerSlowCaller(int afterTicks, Supplier<Answer> interim) {
+    if (caller != null && !caller.isDone() && ++callerTicks > afterTicks) {
+      caller.complete(interim.get());
+    }
+  }
+
+  /** Returns whether another copy of its autocommit statement may still arrive. */
+  public boolean mayBeRepeated() {
+    return repeated;
+  }
+
+  public void noteRepeated(boolean copyWasRepeat) {
+    repeated |= copyWasRepeat;
+  }
+
+  public @Nullable CompletableFuture<Done> prepare() {
+    return prepare;
+  }
+
+  public CompletableFuture<Done> answerPrepareWith(CompletableFuture<Done> answer) {
+    prepare = answer;
+    return answer;
+  }
+
+  public @Nullable CompletableFuture<Committed> commit() {
+    return commit;
+  }
+
+  public CompletableFuture<Committed> answerCommitWith(CompletableFuture<Committed> answer) {
+    commit = answer;
+    return answer;
+  }
+}

@@ -1,0 +1,110 @@
+package io.anabranch.shard.txn;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import io.anabranch.base.Futures;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.term.PeerRequests;
+import io.anabranch.shard.term.PeerRequests.Waits;
+import io.anabranch.shard.term.PeerRequests.WaitsFor;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds cycles of waits that span shards. A shard with a long wait asks every shard twice, and
+ * trusts only the waits that both answers hold, since those stood at one instant. Each cycle's
+ * greatest transaction is failed, by the shard on which it waits, so a cycle has one victim.
+ */
+public final class Deadlocks {
+  private static final int SURVEY_TICKS = 2;
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private final Term term;
+  private final Transactions transactions;
+  private Set<WaitsFor> lastSeen = Set.of();
+  private boolean surveying;
+  private long ticks;
+
+  public Deadlocks(Term term, Transactions transactions) {
+    this.term = term;
+    this.transactions = transactions;
+  }
+
+  public Waits waits() {
+    return new Waits(transactions.locks().waits());
+  }
+
+  public void tick() {
+    if (++ticks % SURVEY_TICKS != 0
+        || surveying
+        || term.shard().router().shardCount() == 1
+        || !anyLongWait()) {
+      return;
+    }
+    surveying = true;
+    survey()
+        .thenCompose(first ->
+            victims(first).isEmpty()
+                ? CompletableFuture.completedFuture(Set.<WaitsFor>of())
+                : survey().thenApply(second -> Sets.intersection(first, second)))
+        .thenAccept(lasting -> {
+          surveying = false;
+          victims(lasting)
+              .forEach(victim -> transactions.stopStatement(victim, LockTable.deadlock()));
+        });
+  }
+
+  private boolean anyLongWait() {
+    Set<WaitsFor> earlier = lastSeen;
+    lastSeen = new HashSet<>(transactions.locks().waits());
+    return !Collections.disjoint(earlier, lastSeen);
+  }
+
+  /** A shard that does not answer has no leader, and so no waits. */
+  private CompletableFuture<Set<WaitsFor>> survey() {
+    return Futures.successes(
+            IntStream.range(0, term.shard().router().shardCount())
+                .mapToObj(shard -> term.call(shard, new PeerRequests.ListWaits(), PATIENCE))
+                .toList())
+        .thenApply(answers ->
+            answers.stream()
+                .flatMap(waits -> waits.edges().stream())
+                .collect(ImmutableSet.toImmutableSet()));
+  }
+
+  private List<ShardTransaction> victims(Set<WaitsFor> edges) {
+    ListMultimap<TransactionId, TransactionId> holders = ArrayListMultimap.create();
+    edges.forEach(edge -> holders.put(edge.waiter(), edge.holder()));
+    return transactions.locks().waits().stream()
+        .filter(edge -> edges.contains(edge) && closesCycle(edge, holders))
+        .map(edge -> Objects.requireNonNull(transactions.find(edge.waiter())))
+        .toList();
+  }
+
+  /** Returns whether the wait leads back to its waiter through lesser transactions only. */
+  private static boolean closesCycle(
+      WaitsFor wait, ListMultimap<TransactionId, TransactionId> holders) {
+    var seen = new HashSet<TransactionId>();
+    var frontier = new ArrayDeque<>(List.of(wait.holder()));
+    while (!frontier.isEmpty()) {
+      TransactionId reached = frontier.remove();
+      if (reached.equals(wait.waiter())) {
+        return true;
+      }
+      if (reached.compareTo(wait.waiter()) < 0 && seen.add(reached)) {
+        frontier.addAll(holders.get(reached));
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,145 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.raft.RaftGroup;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.SavedTransaction;
+import io.anabranch.shard.state.SavedTransaction.HeldLock;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.Translation;
+import io.anabranch.shard.term.Term;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Keeps copies of open transactions in the log. {@link Succession} says when.
+ *
+ * <p>A copy never holds a lock that its transaction has let go: it is replaced or erased in the
+ * same task, so ahead of any commit of the lock's next holder. And a transaction whose copy is
+ * still there may come back and commit, so nobody is told that it failed before {@link #settled}.
+ */
+public final class Saves {
+  /** What the log holds of a transaction. The weight is the heap that the transaction took. */
+  record Copy(long schemaVersion, int highestLockStep, long weight) {}
+
+  /** More than the encoding of a write or a lock takes beyond its bytes. */
+  private static final int ITEM_BYTES = 48;
+
+  /** The rest of a command is for the schema changes that the transaction missed. */
+  private static final long MAX_BYTES = RaftGroup.MAX_COMMAND_BYTES * 3L / 4;
+
+  private final Term term;
+  private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
+
+  Saves(Term term) {
+    this.term = term;
+  }
+
+  /** Completes once every copy so far is logged or erased. */
+  public CompletableFuture<Void> settled() {
+    return lastChange.isDone()
+        ? lastChange.thenApply(_ -> null)
+        : term.onLoop(lastChange).thenApply(_ -> null);
+  }
+
+  /** Returns whether the next leader would lack something that a copy made now would give it. */
+  public boolean isBehind(ShardTransaction transaction) {
+    Database database = term.shard().role().database(transaction.database());
+    Copy copy = transaction.saveState().copy();
+    return transaction.isSavable()
+        && database != null
+        && (copy == null
+            || transaction.saveState().changed()
+            || copy.schemaVersion() != version(database));
+  }
+
+  /** Logs the steps that the transaction has finished. */
+  public void save(ShardTransaction transaction) {
+    saveThrough(transaction, transaction.step() - (transaction.statement() == null ? 0 : 1));
+  }
+
+  void undoneAfter(ShardTransaction transaction, int step) {
+    Copy copy = transaction.saveState().copy();
+    if (copy != null && step < copy.highestLockStep()) {
+      saveThrough(transaction, step);
+    }
+  }
+
+  /** Erases the copy of a transaction that has ended, and empties that of one that is doomed. */
+  void freed(ShardTransaction transaction) {
+    if (transaction.saveState().copy() != null) {
+      save(transaction);
+    }
+  }
+
+  private void erase(ShardTransaction transaction) {
+    if (transaction.saveState().copy() != null) {
+      transaction.saveState().erased();
+      lastChange = term.propose(new ShardCommand.Save(transaction.id(), null));
+    }
+  }
+
+  /** Fills a new transaction from its copy. Throws if a lock is taken, or if memory is short. */
+  void restore(ShardTransaction transaction, SavedTransaction saved, LockTable locks) {
+    transaction.saveState().saved(copyOf(transaction, saved));
+    transaction.restoreFrom(saved);
+    saved.locks().forEach(held -> locks.acquire(transaction, held.key(), held.step()));
+    for (SavedTransaction.Write write : saved.writes()) {
+      transaction
+          .writes()
+          .put(write.step(), new RowChange(write.table(), write.key(), null, write.row()));
+    }
+    transaction.saveState().saved(copyOf(transaction, saved));
+  }
+
+  private void saveThrough(ShardTransaction transaction, int step) {
+    Database database = term.shard().role().database(transaction.database());
+    SqlException doom = transaction.doom();
+    List<HeldLock> locks =
+        transaction.locks().stream().filter(held -> held.step() <= step).toList();
+    if (database == null
+        || (locks.isEmpty() && doom == null)
+        || !transaction.isSavable()
+        || isTooLarge(transaction)) {
+      erase(transaction);
+      return;
+    }
+    var saved =
+        new SavedTransaction(
+            transaction.database(),
+            version(database),
+            step,
+            transaction.lineage().savedAfter(step),
+            List.copyOf(transaction.tables()),
+            locks,
+            transaction.writes().savedThrough(step),
+            transaction.missedSwaps().stream().map(Translation::change).toList(),
+            doom == null ? null : Reply.Failed.of(doom));
+    transaction.saveState().saved(copyOf(transaction, saved));
+    lastChange = term.propose(new ShardCommand.Save(transaction.id(), saved));
+  }
+
+  private static boolean isTooLarge(ShardTransaction transaction) {
+    long lockBytes =
+        transaction.locks().stream()
+            .mapToLong(held -> ITEM_BYTES + held.key().value().length())
+            .sum();
+    return lockBytes
+            + transaction.writes().bytes()
+            + (long) ITEM_BYTES * transaction.writes().versions()
+        > MAX_BYTES;
+  }
+
+  private static Copy copyOf(ShardTransaction transaction, SavedTransaction saved) {
+    return new Copy(
+        saved.schemaVersion(),
+        saved.locks().stream().mapToInt(HeldLock::step).max().orElse(0),
+        transaction.memory().used());
+  }
+
+  private static long version(Database database) {
+    return database.schema().version();
+  }
+}

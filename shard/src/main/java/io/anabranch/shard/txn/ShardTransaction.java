@@ -1,0 +1,301 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.state.SavedTransaction;
+import io.anabranch.shard.state.Translation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction's part on this shard. It lives in the leader's memory, and outlives the term only
+ * if it is saved. {@link Transactions} begins and ends it.
+ */
+public final class ShardTransaction {
+  /** A transaction only moves down this list. */
+  public enum Stage {
+    /** Runs statements, and may be rolled back. */
+    OPEN,
+    /** Is on its way into the log. Only the committer ends it. */
+    COMMITTING,
+    /** Has its commit or its prepare in the log, though perhaps not yet applied. */
+    LOGGED,
+    ENDED
+  }
+
+  /** The statement that a transaction is running. */
+  public interface Running {
+    long schemaVersion();
+
+    /** Undoes the statement, and gives this reply. */
+    void stop(Reply reason);
+
+    /** Frees what it holds outside the leader's memory, because the term has ended. */
+    void abandon();
+  }
+
+  private final TransactionId id;
+  private final DatabaseId database;
+  private final boolean autocommit;
+  private final Lineage lineage;
+  private final MemoryAccount memory = new MemoryAccount();
+  private final WriteSet writes = new WriteSet(memory);
+  private final HeldLocks locks = new HeldLocks();
+  private final Answers answers = new Answers();
+  private final SaveState saveState = new SaveState();
+  private final Set<TableId> tables = new LinkedHashSet<>();
+  private final List<Translation> missedSwaps = new ArrayList<>(0);
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  private Stage stage = Stage.OPEN;
+  private int step;
+  private int idleTicks;
+  private long lockWaitNanos;
+
+  /** Whether its present step was an earlier leader's, whose answer is gone. */
+  private boolean restored;
+
+  /** Whether its writes came from a copy, which lacks the rows that they replace. */
+  private boolean needsReplay;
+
+  private boolean awaitedElsewhere;
+  private boolean sawUnapplied;
+  private @Nullable SqlException doom;
+  private @Nullable Running statement;
+  private @Nullable CompletableFuture<Void> translating;
+
+  ShardTransaction(TransactionId id, DatabaseId database, long token, boolean autocommit) {
+    this.id = id;
+    this.database = database;
+    this.lineage = new Lineage(token);
+    this.autocommit = autocommit;
+    this.step = autocommit ? 1 : 0;
+  }
+
+  public TransactionId id() {
+    return id;
+  }
+
+  public DatabaseId database() {
+    return database;
+  }
+
+  public boolean autocommit() {
+    return autocommit;
+  }
+
+  /** Returns what names its state in this leader's memory. */
+  public long token() {
+    return lineage.token;
+  }
+
+  public MemoryAccount memory() {
+    return memory;
+  }
+
+  public WriteSet writes() {
+    return writes;
+  }
+
+  public HeldLocks locks() {
+    return locks;
+  }
+
+  public Answers answers() {
+    return answers;
+  }
+
+  public SaveState saveState() {
+    return saveState;
+  }
+
+  Lineage lineage() {
+    return lineage;
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  /** From here on a rollback is ignored. */
+  public void startCommitting() {
+    moveTo(Stage.COMMITTING);
+  }
+
+  /** Says that the entry which ends or prepares it is proposed in this task. */
+  public void logged() {
+    moveTo(Stage.LOGGED);
+  }
+
+  void markEnded() {
+    moveTo(Stage.ENDED);
+  }
+
+  private void moveTo(Stage next) {
+    if (next.compareTo(stage) > 0) {
+      stage = next;
+    }
+  }
+
+  /** Completes once it has ended and its locks are free. */
+  CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  public int step() {
+    return step;
+  }
+
+  /** Returns whether a request with this number starts a step, rather than repeat one. */
+  boolean isNewStep(int number) {
+    return number > step || restored;
+  }
+
+  void startStep(int number, boolean keepsEarlierSteps) {
+    step = number;
+    restored = false;
+    answers.forgetStatement();
+    if (!keepsEarlierSteps) {
+      // Whatever doomed it has been undone.
+      doom = null;
+    }
+  }
+
+  /** Takes the state of an earlier leader's copy, apart from its writes and locks. */
+  void restoreFrom(SavedTransaction saved) {
+    step = saved.step();
+    restored = true;
+    needsReplay = true;
+    doom = saved.doom() == null ? null : saved.doom().error();
+    lineage.inherit(saved.stepsByToken());
+    tables.addAll(saved.tables());
+    saved.missedSwaps().forEach(change -> missedSwaps.add(new Translation(change)));
+  }
+
+  @Nullable Running statement() {
+    return statement;
+  }
+
+  public void statementStarted(Running running) {
+    statement = running;
+  }
+
+  public void statementFinished() {
+    statement = null;
+  }
+
+  /** Notes that a statement has run on a table. */
+  public void use(TableId table) {
+    tables.add(table);
+  }
+
+  Set<TableId> tables() {
+    return Collections.unmodifiableSet(tables);
+  }
+
+  void forgetTables() {
+    tables.clear();
+    missedSwaps.clear();
+  }
+
+  /** Returns the swaps that its writes have yet to be translated through. */
+  List<Translation> missedSwaps() {
+    return List.copyOf(missedSwaps);
+  }
+
+  void miss(Translation swap) {
+    missedSwaps.add(swap);
+  }
+
+  boolean needsTranslating() {
+    return translating == null && (needsReplay || !missedSwaps.isEmpty());
+  }
+
+  /** Returns the end of the translation that is under way, if one is. */
+  public @Nullable CompletableFuture<Void> translating() {
+    return translating;
+  }
+
+  void startTranslating(CompletableFuture<Void> done) {
+    missedSwaps.clear();
+    needsReplay = false;
+    writes.startTranslating();
+    translating = done;
+  }
+
+  void finishTranslating() {
+    translating = null;
+  }
+
+  /** Returns why it can no longer commit. It then holds nothing, and stays only to say so. */
+  public @Nullable SqlException doom() {
+    return doom;
+  }
+
+  void doomWith(SqlException reason) {
+    doom = reason;
+  }
+
+  public void requireAlive() {
+    if (doom != null) {
+      throw doom;
+    }
+  }
+
+  /** Returns for how many ticks its gateway has been silent about it. */
+  public int idleTicks() {
+    return idleTicks;
+  }
+
+  public int countIdleTick() {
+    return ++idleTicks;
+  }
+
+  public void heardFromGateway() {
+    idleTicks = 0;
+  }
+
+  public long lockWaitNanos() {
+    return lockWaitNanos;
+  }
+
+  public void waitedForLock(long nanos) {
+    lockWaitNanos += nanos;
+  }
+
+  /** Returns whether another shard has prepared it, and has asked for the decision. */
+  public boolean isAwaitedElsewhere() {
+    return awaitedElsewhere;
+  }
+
+  public void awaitedElsewhere() {
+    awaitedElsewhere = true;
+  }
+
+  /** Notes that it has read a row whose commit is proposed and not yet applied. */
+  void sawUnapplied() {
+    sawUnapplied = true;
+  }
+
+  /** Returns whether it has read such a row since the last call. */
+  public boolean takeSawUnapplied() {
+    boolean saw = sawUnapplied;
+    sawUnapplied = false;
+    return saw;
+  }
+
+  boolean isSavable() {
+    return !autocommit
+        && (stage == Stage.OPEN || stage == Stage.COMMITTING)
+        && (doom != null || (translating == null && !locks.isEmpty()));
+  }
+}

@@ -1,0 +1,165 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.query.TableRules.UniqueValue;
+import io.anabranch.shard.query.Violations;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.term.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step's reads and writes of one table, under locks. A method that meets another transaction's
+ * lock throws {@link LockTable.Busy} before it has written anything.
+ */
+public final class TableAccess {
+  private final Transactions transactions;
+  private final ShardTransaction transaction;
+  private final int step;
+  private final TableRules rules;
+  private final TableId table;
+  private final Term term;
+  private final CommittedRows committed;
+
+  public TableAccess(
+      Transactions transactions,
+      ShardTransaction transaction,
+      int step,
+      TableRules rules,
+      Term term) {
+    this.transactions = transactions;
+    this.transaction = transaction;
+    this.step = step;
+    this.rules = rules;
+    this.table = rules.table().id();
+    this.term = term;
+    this.committed = new CommittedRows(reader());
+  }
+
+  /** Starts a new task: since the last one, a branch may have moved the table to other trees. */
+  public void refresh() {
+    committed.readFrom(reader(), term.shard().store().appliedIndex());
+  }
+
+  public void expectManyNewKeys() {
+    committed.expectManyNewKeys();
+  }
+
+  private TableReader reader() {
+    return term.database(transaction.database()).table(table, term.shard().store());
+  }
+
+  public TableRules rules() {
+    return rules;
+  }
+
+  /** Returns the row that a write to the key would replace. */
+  public @Nullable Bytes current(Bytes key) {
+    WriteSet.Write own = transaction.writes().find(table, key);
+    if (own != null) {
+      return own.change().after();
+    }
+    RowChange unapplied =
+        transactions.unapplied().find(LockKey.row(transaction.database(), table, key));
+    if (unapplied != null) {
+      transaction.sawUnapplied();
+      return unapplied.after();
+    }
+    return committed.get(key);
+  }
+
+  public boolean writtenInThisStep(Bytes key) {
+    WriteSet.Write own = transaction.writes().find(table, key);
+    return own != null && own.step() == step;
+  }
+
+  public void lockRow(Bytes key) {
+    transactions
+        .locks()
+        .acquire(transaction, LockKey.row(transaction.database(), table, key), step);
+  }
+
+  public void lockValue(UniqueValue value) {
+    transactions
+        .locks()
+        .acquire(
+            transaction,
+            LockKey.unique(transaction.database(), value.index(), value.value()),
+            step);
+  }
+
+  /** Returns the key of a row that has the value. Only its lock makes the absence of one last. */
+  public @Nullable Bytes holderOf(UniqueValue value) {
+    var candidates = new ArrayList<>(transaction.writes().takersOf(value));
+    try (RowCursor entries = committed.table().scanIndex(value.index(), value.entries(), false)) {
+      while (entries.next()) {
+        candidates.add(rules.key(entries.value()));
+      }
+    }
+    return candidates.stream()
+        .filter(key -> rules.uniqueValues(current(key)).contains(value))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public void insert(Bytes key, Bytes row) {
+    requireFree(key, row);
+    write(key, null, row);
+  }
+
+  /** Replaces a locked row, perhaps under another key. */
+  public void update(Bytes key, Bytes before, Bytes after) {
+    Bytes newKey = rules.key(after);
+    if (newKey.equals(key)) {
+      write(key, before, after);
+      return;
+    }
+    requireFree(newKey, after);
+    // Even a value that the row keeps is locked: until the commit is applied, its entry leads
+    // nowhere.
+    rules.uniqueValues(before).forEach(this::lockValue);
+    rules.uniqueValues(after).forEach(this::lockValue);
+    write(key, before, null);
+    write(newKey, null, after);
+  }
+
+  /** Replaces, makes or deletes a locked row. */
+  public void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    claimUniqueValues(key, before, after);
+    transaction.writes().put(step, new RowChange(table, key, before, after));
+  }
+
+  private void requireFree(Bytes key, Bytes row) {
+    lockRow(key);
+    if (current(key) != null) {
+      throw Violations.unique(rules, rules.table().primaryKey().id(), row);
+    }
+  }
+
+  /** Locks the values that a write gives up or takes, and fails if one that it takes is held. */
+  private void claimUniqueValues(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    List<UniqueValue> had = rules.uniqueValues(before);
+    List<UniqueValue> has = rules.uniqueValues(after);
+    for (UniqueValue value : had) {
+      if (!has.contains(value)) {
+        lockValue(value);
+      }
+    }
+    for (UniqueValue value : has) {
+      if (!had.contains(value)) {
+        lockValue(value);
+        if (holderOf(value) != null) {
+          throw Violations.unique(rules, value.index(), Objects.requireNonNull(after));
+        }
+        transaction.writes().took(value, key);
+      }
+    }
+  }
+}

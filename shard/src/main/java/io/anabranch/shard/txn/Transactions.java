@@ -1,0 +1,390 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.OwnRows;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.query.TableRules.UniqueValue;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.SavedTransaction;
+import io.anabranch.shard.state.Translation;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction.Stage;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The transactions of one term: how they begin, take steps, survive a swap, and end. */
+public final class Transactions {
+  /** Five missed keep-alives: the gateway is dead or cut off. */
+  public static final int EXPIRY_TICKS = 50;
+
+  private static final int MAX_OPEN = 20_000;
+  private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
+
+  private final Term term;
+  private final LockTable locks;
+  private final Saves saves;
+  private final UnappliedRows unapplied = new UnappliedRows();
+  private final Compiler compiler = new Compiler();
+  private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
+  private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
+  private final Refusals refusals = new Refusals();
+  private final Finished finished;
+  private long lastToken;
+
+  public Transactions(Term term) {
+    this.term = term;
+    this.locks = new LockTable(term::later, term.shard().scheduler().random().nextLong());
+    this.saves = new Saves(term);
+    this.finished = new Finished(term.state());
+    this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
+    term.state()
+        .prepared()
+        .all()
+        .forEach((id, record) -> {
+          ShardTransaction transaction = add(id, record.database(), false);
+          transaction.logged();
+          transaction.answers().answerPrepareWith(CompletableFuture.completedFuture(Done.DONE));
+          prepared.add(transaction);
+          restore(transaction, record);
+        });
+    new TreeMap<>(term.state().saved().all()).forEach(this::takeUp);
+  }
+
+  public static SqlException lost() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the transaction was rolled back because a shard lost it",
+        "The shard changed its leader, or stopped hearing from the gateway.",
+        "Run the transaction again.");
+  }
+
+  public static SqlException overtaken(String detail) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent schema change",
+        detail,
+        "Run the transaction again.");
+  }
+
+  public LockTable locks() {
+    return locks;
+  }
+
+  public Saves saves() {
+    return saves;
+  }
+
+  public UnappliedRows unapplied() {
+    return unapplied;
+  }
+
+  public Finished finished() {
+    return finished;
+  }
+
+  public Compiler compiler() {
+    return compiler;
+  }
+
+  public @Nullable ShardTransaction find(TransactionId id) {
+    return all.get(id);
+  }
+
+  public List<ShardTransaction> all() {
+    return List.copyOf(all.values());
+  }
+
+  /** Returns those whose prepare is proposed, and whose conclusion is not yet applied. */
+  public List<ShardTransaction> prepared() {
+    return List.copyOf(prepared);
+  }
+
+  public void notePrepared(ShardTransaction transaction) {
+    prepared.add(transaction);
+  }
+
+  public ShardTransaction begin(TransactionId id, DatabaseId database, boolean autocommit) {
+    if (all.size() >= MAX_OPEN) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "shard " + term.shard().shard() + " has its limit of " + MAX_OPEN + " open transactions");
+    }
+    return add(id, database, autocommit);
+  }
+
+  /** Takes a step in a transaction that is here. Fails with 40001 if it is lost or has moved on. */
+  public ShardTransaction enter(Step step) {
+    ShardTransaction transaction = all.get(step.transaction());
+    if (transaction == null) {
+      throw gone(step.transaction());
+    }
+    if (transaction.stage() != Stage.OPEN
+        || transaction.autocommit()
+        || step.number() < transaction.step()) {
+      throw lost();
+    }
+    if (!transaction.lineage().admits(step)) {
+      end(transaction);
+      throw lost();
+    }
+    transaction.heardFromGateway();
+    if (transaction.isNewStep(step.number())) {
+      stopStatement(transaction, lost());
+      undoAfter(transaction, step.keepThrough());
+      transaction.startStep(step.number(), step.keepThrough() > 0);
+    }
+    transaction.requireAlive();
+    return transaction;
+  }
+
+  public void undoAfter(ShardTransaction transaction, int step) {
+    locks.stopWaiting(transaction);
+    if (step < transaction.step()) {
+      transaction.writes().undoAfter(step);
+      locks.releaseAfter(transaction, step);
+      transaction.lineage().undoneAfter(step);
+      saves.undoneAfter(transaction, step);
+    }
+  }
+
+  public void stopStatement(ShardTransaction transaction, SqlException reason) {
+    ShardTransaction.Running statement = transaction.statement();
+    if (statement != null) {
+      statement.stop(Reply.Failed.of(reason));
+    }
+  }
+
+  /** Frees all that a transaction holds, and keeps it so that its next request learns why. */
+  public void doom(ShardTransaction transaction, SqlException reason) {
+    transaction.doomWith(reason);
+    stopStatement(transaction, reason);
+    free(transaction);
+  }
+
+  /** Ends a transaction that its gateway is done with, unless it is already committing. */
+  public void rollBack(TransactionId id) {
+    finished.rolledBack(id);
+    ShardTransaction transaction = all.get(id);
+    if (transaction != null && transaction.stage() == Stage.OPEN) {
+      end(transaction);
+    }
+  }
+
+  /** Ends a transaction whose commit or prepare failed, and remembers why. */
+  public void refuse(ShardTransaction transaction, SqlException reason) {
+    refusals.add(transaction.id(), reason);
+    end(transaction);
+  }
+
+  /** Returns the error for a transaction that is not here. */
+  public SqlException gone(TransactionId id) {
+    return refusals.reasonFor(id);
+  }
+
+  public void end(ShardTransaction transaction) {
+    if (transaction.stage() == Stage.ENDED) {
+      return;
+    }
+    if (transaction.stage() == Stage.LOGGED) {
+      // Its commit or its prepare has erased the copy.
+      transaction.saveState().erased();
+    }
+    transaction.markEnded();
+    all.remove(transaction.id());
+    prepared.remove(transaction);
+    if (transaction.statement() != null || transaction.translating() != null) {
+      doom(transaction, lost());
+    } else {
+      free(transaction);
+    }
+    transaction.ended().complete(null);
+  }
+
+  /**
+   * Completes once the prepared transactions that wrote what a statement reads have ended. One may
+   * be visible on another shard already, and must not seem to come undone here.
+   */
+  public CompletableFuture<Void> preparedWrites(Statement statement, Operation.Source source) {
+    if (prepared.isEmpty()) {
+      return NOTHING;
+    }
+    CompletableFuture<?>[] ends =
+        prepared.stream()
+            .filter(transaction ->
+                transaction.database().equals(statement.database())
+                    && overlaps(
+                        transaction.writes().of(source.table()), source, statement.arguments()))
+            .map(transaction -> transaction.ended())
+            .toArray(CompletableFuture<?>[]::new);
+    return ends.length == 0 ? NOTHING : term.onLoop(CompletableFuture.allOf(ends));
+  }
+
+  /** Carries the transactions of a database over a swap that has just been applied. */
+  public void swapped(DatabaseId database, SchemaChange change) {
+    Schema schema = term.database(database).schema();
+    var translation = new Translation(change);
+    for (ShardTransaction transaction : all()) {
+      if (transaction.database().equals(database)
+          && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
+        rideThrough(transaction, translation, schema);
+      }
+    }
+    List<ShardTransaction> translated =
+        prepared.stream()
+            .filter(transaction ->
+                transaction.database().equals(database)
+                    && transaction.tables().stream().anyMatch(translation::affects))
+            .toList();
+    // Locks in the old schema's terms could pass for locks in the new one's.
+    translated.forEach(transaction ->
+        locks.release(
+            transaction,
+            held ->
+                held.key().kind() == LockKey.Kind.ROW
+                    && !translation.keepsKeys(new TableId(held.key().object()))));
+    for (ShardTransaction transaction : translated) {
+      Prepared record = term.state().prepared().get(transaction.id());
+      if (record != null) {
+        restore(transaction, record);
+      }
+    }
+  }
+
+  public void close() {
+    for (ShardTransaction transaction : all.values()) {
+      ShardTransaction.Running statement = transaction.statement();
+      if (statement != null) {
+        statement.abandon();
+      }
+      transaction.memory().close();
+    }
+  }
+
+  private void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
+    ShardTransaction.Running statement = transaction.statement();
+    if (statement != null && statement.schemaVersion() < schema.version()) {
+      statement.stop(new Reply.Stale(schema));
+    }
+    if (transaction.translating() != null) {
+      doom(
+          transaction,
+          overtaken("The schema changed twice while its writes were being translated."));
+    } else if (transaction.locks().isEmpty()) {
+      transaction.forgetTables();
+    } else if (!transaction.tables().stream().allMatch(translation::keepsKeys)) {
+      doom(transaction, overtaken("A table that it uses was dropped, or its primary key changed."));
+    } else if (transaction.tables().stream()
+        .anyMatch(table -> translation.alteration(table) != null)) {
+      transaction.miss(translation);
+    }
+  }
+
+  /** Takes up an open transaction that an earlier leader saved, at most one swap ago. */
+  private void takeUp(TransactionId id, SavedTransaction saved) {
+    ShardTransaction transaction = add(id, saved.database(), false);
+    try {
+      saves.restore(transaction, saved, locks);
+      Schema schema = term.database(saved.database()).schema();
+      SwitchPlan swap = term.state().switchOf(saved.database()).history().plan();
+      if (swap != null
+          && swap.fromVersion() == saved.schemaVersion()
+          && schema.version() == saved.schemaVersion() + 1) {
+        rideThrough(transaction, new Translation(swap.change()), schema);
+      } else if (schema.version() != saved.schemaVersion()) {
+        end(transaction);
+      }
+    } catch (LockTable.Busy | SqlException e) {
+      end(transaction);
+    }
+  }
+
+  /** Gives a prepared transaction the writes and locks of its record. */
+  private void restore(ShardTransaction transaction, Prepared record) {
+    Database database = term.shard().role().database(record.database());
+    transaction.writes().clear();
+    if (database == null) {
+      return;
+    }
+    for (LockKey key : record.locks()) {
+      seize(transaction, key);
+      if (key.kind() == LockKey.Kind.ROW) {
+        transaction.use(new TableId(key.object()));
+      }
+    }
+    for (RowChange change : record.changes()) {
+      transaction.writes().restore(change);
+      transaction.use(change.table());
+      seize(transaction, LockKey.row(record.database(), change.table(), change.key()));
+      TableRules rules = compiler.rules(record.database(), database.schema(), change.table());
+      List<UniqueValue> had = rules.uniqueValues(change.before());
+      for (UniqueValue value : rules.uniqueValues(change.after())) {
+        if (!had.contains(value)) {
+          seize(transaction, LockKey.unique(record.database(), value.index(), value.value()));
+        }
+      }
+    }
+  }
+
+  /** A prepared transaction is never failed, so one that is still open gives way to it. */
+  private void seize(ShardTransaction transaction, LockKey key) {
+    while (!locks.tryAcquire(transaction, key, 0)) {
+      ShardTransaction holder = Objects.requireNonNull(locks.holder(key));
+      if (holder.stage() == Stage.LOGGED) {
+        return;
+      }
+      doom(
+          holder,
+          overtaken("Under the new schema it conflicts with a transaction that is committing."));
+    }
+  }
+
+  private void free(ShardTransaction transaction) {
+    locks.stopWaiting(transaction);
+    locks.releaseLatest(transaction, 0);
+    transaction.writes().clear();
+    transaction.forgetTables();
+    transaction.memory().close();
+    saves.freed(transaction);
+  }
+
+  private ShardTransaction add(TransactionId id, DatabaseId database, boolean autocommit) {
+    var transaction = new ShardTransaction(id, database, ++lastToken, autocommit);
+    all.put(id, transaction);
+    return transaction;
+  }
+
+  private static boolean overlaps(
+      NavigableMap<Bytes, WriteSet.Write> written, Operation.Source source, Arguments arguments) {
+    return !written.isEmpty()
+        && (source.index() != null
+            || arguments.keys().stream().anyMatch(written::containsKey)
+            || arguments.ranges().stream()
+                .anyMatch(range -> !OwnRows.within(written, range).isEmpty()));
+  }
+}
