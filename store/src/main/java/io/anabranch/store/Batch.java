@@ -3,7 +3,11 @@ package io.anabranch.store;
 import io.anabranch.base.Bytes;
 import org.jspecify.annotations.Nullable;
 
-/** One atomic step. Readers, and a restart, see all of it or none. */
+/**
+ * One atomic step. Readers, and a restart, see all of it or none. Its writes to trees take bounded
+ * memory, however many they are, so until it commits a tree that it writes may be read only through
+ * {@link #get} or a cursor that was opened before.
+ */
 public interface Batch {
   /** Returns a root's row, with this batch's writes. */
   @Nullable Bytes get(TreeId root, Bytes key);

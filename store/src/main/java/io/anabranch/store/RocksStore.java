@@ -6,6 +6,8 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SpareRate;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
@@ -14,6 +16,7 @@ import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.UndoLog;
 import io.anabranch.store.tree.Header;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Reading;
@@ -50,6 +53,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile long freedLogBytes;
   private long sweptLogBytes;
+  private long spilledBytes;
   private volatile @Nullable Rehearsal rehearsal;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
@@ -62,7 +66,7 @@ final class RocksStore implements Store, Ledger.Listener {
     donors = folder.resolve("donors");
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
-    ledger = new Ledger(rocks, this);
+    ledger = new Ledger(rocks, storage.batchBytes(), this);
     builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
@@ -137,6 +141,27 @@ final class RocksStore implements Store, Ledger.Listener {
     }
   }
 
+  /**
+   * One batch can fill write buffers far faster than a background flush empties them, so a large
+   * one waits for its own flushes.
+   */
+  @Override
+  public void spilled(long bytes) {
+    rocks.throttle().written(bytes);
+    unflushedBytes.addAndGet(bytes);
+    spilledBytes += bytes;
+    if (spilledBytes > 2 * storage.writeBufferShare()) {
+      spilledBytes = 0;
+      flush();
+    }
+  }
+
+  @Override
+  public void spillEnded() {
+    spilledBytes = 0;
+    sweeper.request();
+  }
+
   @Override
   public void reshaped(boolean leftGarbage) {
     builder.reconcile();
@@ -186,6 +211,15 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public void discardBatch() {
+    try {
+      ledger.discard();
+    } catch (StoreException e) {
+      LOG.error("Could not take back part of a batch in {}; reads fail until it is", folder, e);
+    }
+  }
+
+  @Override
   public Snapshot snapshot() {
     return Reading.snapshot(rocks, ledger.shape());
   }
@@ -197,6 +231,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public TreeReader tree(TreeId tree, @Nullable FreezeId at) {
+    rocks.viewGate().requireWhole();
     return latest().tree(tree, at);
   }
 
@@ -289,6 +324,11 @@ final class RocksStore implements Store, Ledger.Listener {
   public Map<Bytes, Bytes> export(Path target, List<Bytes> metaKeys) {
     paceCompaction();
     rocks.checkpoint(target);
+    if (UndoLog.isOpenIn(target, storage.tuning())) {
+      Folders.delete(target);
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, "the copy was taken in the middle of a large batch");
+    }
     return RocksDonor.prune(target, storage.tuning(), metaKeys);
   }
 

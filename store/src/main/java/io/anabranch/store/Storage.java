@@ -26,14 +26,24 @@ public final class Storage implements AutoCloseable {
 
   private static final long SMALL_ROWS = 5_000;
 
+  /** Above what a commit that is not staged writes, since a write that spills costs three. */
+  private static final long BATCH_BYTES = 16 * MIB;
+
   private final Tuning tuning;
+  private final long batchBytes;
   private final Workers workers;
   private final long writeBufferBytes;
   private final Runnable stopThreads;
   private final AtomicBoolean rehearsed = new AtomicBoolean();
   private final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
 
-  private Storage(Tuning tuning, long writeBufferBytes, Workers workers, Runnable stopThreads) {
+  private Storage(
+      Tuning tuning,
+      long writeBufferBytes,
+      long batchBytes,
+      Workers workers,
+      Runnable stopThreads) {
+    this.batchBytes = batchBytes;
     this.tuning = tuning;
     this.writeBufferBytes = writeBufferBytes;
     this.workers = workers;
@@ -64,7 +74,7 @@ public final class Storage implements AutoCloseable {
             SMALL_ROWS,
             16 * MIB,
             Folders::freeBytes);
-    return new Storage(tuning, writeBufferBytes, workers, threads::close);
+    return new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, threads::close);
   }
 
   /**
@@ -86,7 +96,8 @@ public final class Storage implements AutoCloseable {
             50,
             4 * KIB,
             freeBytes);
-    return new Storage(new Tuning(4 * MIB, 16 * MIB, repeatable), 16 * MIB, workers, () -> {});
+    return new Storage(
+        new Tuning(4 * MIB, 16 * MIB, repeatable), 16 * MIB, 8 * KIB, workers, () -> {});
   }
 
   /**
@@ -116,6 +127,11 @@ public final class Storage implements AutoCloseable {
 
   Tuning tuning() {
     return tuning;
+  }
+
+  /** Returns the heap that one batch's writes to trees may take. */
+  long batchBytes() {
+    return batchBytes;
   }
 
   Workers workers() {

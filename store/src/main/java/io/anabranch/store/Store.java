@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One replica's data. It has no write-ahead log of its own: after a crash it opens at some earlier
  * batch, and the Raft log replays the rest. Methods are for the shard's loop unless they say
- * otherwise, and none that the loop calls waits for the disk.
+ * otherwise, and none that the loop calls waits for the disk, except a batch that is larger than
+ * the write buffers.
  */
 public interface Store extends StoreReader, AutoCloseable {
   long appliedIndex();
@@ -21,7 +22,11 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Makes what is committed durable. Blocks, so not for the loop. */
   void flush();
 
+  /** Starts a batch, and drops one that was not committed. */
   Batch batch();
+
+  /** Drops a batch that failed. Call it before any read, since a large one has written early. */
+  void discardBatch();
 
   Snapshot snapshot();
 

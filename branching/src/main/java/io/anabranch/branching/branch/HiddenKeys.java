@@ -2,6 +2,7 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.branching.read.MappedCursor;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
@@ -43,33 +44,43 @@ final class HiddenKeys {
         .forEach((table, mapping) -> {
           TreeId hidden = after.overlay().hidden().get(table);
           if (hidden != null) {
-            Set<Bytes> newKeys = translate(before, table, mapping, bench.store());
-            try (RowCursor keys = bench.store().tree(hidden, null).scan(KeyRange.ALL, false)) {
+            // Both cursors are opened before the first write, so both give the old keys.
+            try (RowCursor keys = bench.store().tree(hidden, null).scan(KeyRange.ALL, false);
+                RowCursor translated = translating(before, table, mapping, bench.store())) {
               while (keys.next()) {
                 bench.batch().write(hidden, keys.key(), keys.value(), null);
               }
+              while (translated.next()) {
+                Branch.hide(bench.batch(), hidden, translated.value());
+              }
             }
-            newKeys.forEach(key -> Branch.hide(bench.batch(), hidden, key));
           }
         });
   }
 
   /** Returns the keys that a table's hidden rows have after a change in production. */
   static Set<Bytes> translate(Branch branch, TableId table, RowMapping mapping, StoreReader store) {
-    BaseTable base = Objects.requireNonNull(branch.base().tables().get(table));
-    TreeReader oldRows = branch.baseTrees(store).open(base.sourceRows());
-    Translator translator = new Translator(mapping);
     Set<Bytes> newKeys = new HashSet<>();
-    try (RowCursor keys =
-        store.tree(branch.overlay().hidden(table), null).scan(KeyRange.ALL, false)) {
+    try (RowCursor keys = translating(branch, table, mapping, store)) {
       while (keys.next()) {
-        Bytes row = oldRows.get(keys.key());
-        if (row != null) {
-          newKey(translator, row).ifPresent(newKeys::add);
-        }
+        newKeys.add(keys.value());
       }
     }
     return newKeys;
+  }
+
+  /** Returns a cursor over the hidden keys whose values are their new keys. */
+  private static RowCursor translating(
+      Branch branch, TableId table, RowMapping mapping, StoreReader store) {
+    BaseTable base = Objects.requireNonNull(branch.base().tables().get(table));
+    TreeReader oldRows = branch.baseTrees(store).open(base.sourceRows());
+    Translator translator = new Translator(mapping);
+    return new MappedCursor(
+        store.tree(branch.overlay().hidden(table), null).scan(KeyRange.ALL, false),
+        hidden ->
+            Optional.ofNullable(oldRows.get(hidden.key()))
+                .flatMap(row -> newKey(translator, row))
+                .orElse(null));
   }
 
   /**

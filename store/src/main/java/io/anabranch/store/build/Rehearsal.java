@@ -160,7 +160,7 @@ public final class Rehearsal implements AutoCloseable {
 
   /** Takes a build through the steps that run on a shard's loop, which link much code when new. */
   private void takeSteps() {
-    Ledger ledger = new Ledger(rocks, new Deaf());
+    Ledger ledger = new Ledger(rocks, Long.MAX_VALUE, new Deaf());
     Map<TreeId, TreeDef> trees = new HashMap<>(Map.of(SOURCE, new TreeDef.Root(LAYOUT)));
     commit(ledger, batch -> batch.reshape(new Forest(trees, Map.of())));
     insert(ledger, 0);
@@ -189,6 +189,12 @@ public final class Rehearsal implements AutoCloseable {
   private record Deaf() implements Ledger.Listener {
     @Override
     public void written(long bytes) {}
+
+    @Override
+    public void spilled(long bytes) {}
+
+    @Override
+    public void spillEnded() {}
 
     @Override
     public void reshaped(boolean leftGarbage) {}

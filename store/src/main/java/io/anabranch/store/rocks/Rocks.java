@@ -52,6 +52,7 @@ public final class Rocks implements AutoCloseable {
   private final ReadOptions durable = own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
   private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
   private final Throttle throttle = new Throttle();
+  private final ViewGate viewGate = new ViewGate();
   private final Trash trash;
   private final RocksDB database;
   private final Families families;
@@ -242,7 +243,17 @@ public final class Rocks implements AutoCloseable {
     return throttle;
   }
 
+  public ViewGate viewGate() {
+    return viewGate;
+  }
+
+  /** Returns a view between two batches. It waits for another thread's, if that has spilled. */
   public View view() {
+    return call(_ -> viewGate.pass(this::rawView));
+  }
+
+  /** Returns a view that may hold part of a batch. */
+  View rawView() {
     return call(db -> {
       View view = new View(db, families, views::remove);
       views.add(view);
@@ -330,6 +341,8 @@ public final class Rocks implements AutoCloseable {
     }
     // Ends a long compaction that a caller is waiting for.
     database.cancelAllBackgroundWork(false);
+    // A thread that waits for a view keeps the database open.
+    viewGate.shut();
     lifetime.writeLock().lock();
     try {
       closed = true;

@@ -33,6 +33,11 @@ public record Space(long family, long slot) {
   /** Lower slots are kept for fixed spaces like those above. */
   public static final long FIRST_FREE_SLOT = 32;
 
+  /** Returns whether this is one of the spaces named above, which hold no tree. */
+  boolean isFixed() {
+    return family <= LOG_FAMILY && slot < FIRST_FREE_SLOT;
+  }
+
   /** Returns the key as RocksDB holds it. */
   public byte[] stored(Bytes key) {
     return ByteBuffer.allocate(PREFIX_BYTES + key.length()).putLong(slot).put(key.array()).array();

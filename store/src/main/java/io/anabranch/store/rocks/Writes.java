@@ -3,10 +3,14 @@ package io.anabranch.store.rocks;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.WriteBatch;
@@ -20,9 +24,24 @@ public final class Writes {
   /** What a write buffer spends on an entry beside its key and value. */
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
+  /** What a pending write takes on the heap beside its key and value. */
+  private static final int HEAP_OVERHEAD_BYTES = 160;
+
+  /** RocksDB reads a value of this size where it lies, since copies would crowd the heap. */
+  private static final int LARGE_VALUE_BYTES = 1 << 20;
+
+  /** Takes one write. A null value deletes its key. */
+  interface Visitor {
+    void visit(Space space, Bytes key, @Nullable Bytes value);
+  }
+
+  private record Write(Space space, Bytes key, Bytes value) {}
+
   private final Rocks rocks;
 
   private final Map<Space, PendingWrites> pending = new HashMap<>();
+
+  private long treeBytes;
 
   public Writes(Rocks rocks) {
     this.rocks = rocks;
@@ -31,6 +50,29 @@ public final class Writes {
   /** Sets a key's value, or deletes it for null. */
   public void set(Space space, Bytes key, @Nullable Bytes value) {
     pending.computeIfAbsent(space, _ -> new PendingWrites()).add(key, value);
+    if (!space.isFixed()) {
+      treeBytes += HEAP_OVERHEAD_BYTES + key.length() + (value == null ? 0 : value.length());
+    }
+  }
+
+  /** Returns about how much heap the writes to trees and before-images take. */
+  public long treeBytes() {
+    return treeBytes;
+  }
+
+  /** Removes the writes to trees and before-images, and gives them to the visitor. */
+  void takeFromTrees(Visitor visitor) {
+    // A build may read a table's files at any time, and needs an image for every write in them.
+    List<Space> spaces =
+        pending.keySet().stream()
+            .filter(space -> !space.isFixed())
+            .sorted(Comparator.comparingLong(Space::family).thenComparingLong(Space::slot))
+            .toList();
+    for (Space space : spaces) {
+      Objects.requireNonNull(pending.remove(space))
+          .forEach((key, value) -> visitor.visit(space, key, value.orElse(null)));
+    }
+    treeBytes = 0;
   }
 
   public @Nullable Bytes get(Space space, Bytes key) {
@@ -76,7 +118,14 @@ public final class Writes {
   /** Applies the writes, and returns about how much write buffer they took. */
   public long commit() {
     return rocks.call(db -> {
-      try (WriteBatch batch = encoded()) {
+      List<Write> large = new ArrayList<>();
+      try (WriteBatch batch = encoded(large)) {
+        for (Write write : large) {
+          batch.put(
+              rocks.families().handle(write.space().family()),
+              write.space().stored(write.key()),
+              write.value().array());
+        }
         db.write(rocks.unlogged(), batch);
         return batch.getDataSize() + (long) ENTRY_OVERHEAD_BYTES * batch.count();
       } finally {
@@ -85,16 +134,23 @@ public final class Writes {
     });
   }
 
-  private WriteBatch encoded() {
+  private WriteBatch encoded(List<Write> leftOut) {
     var encoder = new BatchEncoder();
     pending.forEach((space, writes) -> {
       int family = rocks.families().handle(space.family()).getID();
-      writes.forEach((key, value) -> encoder.add(family, space.slot(), key, value.orElse(null)));
+      writes.forEach((key, value) -> {
+        if (value.isPresent() && value.get().length() >= LARGE_VALUE_BYTES) {
+          leftOut.add(new Write(space, key, value.get()));
+        } else {
+          encoder.add(family, space.slot(), key, value.orElse(null));
+        }
+      });
     });
     return encoder.finish();
   }
 
   public void clear() {
     pending.clear();
+    treeBytes = 0;
   }
 }

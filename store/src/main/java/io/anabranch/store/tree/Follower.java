@@ -29,6 +29,15 @@ interface Follower {
       Spaces spaces,
       boolean redefined,
       Follower children) {
+    return new ShrinkingFollower(() -> compile(definition, source, spaces, redefined, children));
+  }
+
+  private static Follower compile(
+      TreeDef.Derived definition,
+      Layout source,
+      Spaces spaces,
+      boolean redefined,
+      Follower children) {
     return switch (definition) {
       case TreeDef.Rows rows when spaces.form() == Spaces.Form.REKEYED_ROWS ->
           new RekeyedRowsFollower(rows, spaces, children);

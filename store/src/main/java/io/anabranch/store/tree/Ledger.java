@@ -13,7 +13,6 @@ import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.View;
-import io.anabranch.store.rocks.Writes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +30,12 @@ public final class Ledger {
   public interface Listener {
     void written(long bytes);
 
+    /** A step that is still open moved writes into the write buffers. */
+    void spilled(long bytes);
+
+    /** A step that had spilled is visible, and what it kept to undo its writes is garbage. */
+    void spillEnded();
+
     /** The shape changed, and perhaps left spaces that nothing uses. */
     void reshaped(boolean leftGarbage);
   }
@@ -45,7 +50,8 @@ public final class Ledger {
   private Followers followers;
   private @Nullable Step open;
 
-  public Ledger(Rocks rocks, Listener listener) {
+  /** Opens a ledger whose steps keep at most about so many bytes of writes on the heap. Blocks. */
+  public Ledger(Rocks rocks, long stepBytes, Listener listener) {
     this.rocks = rocks;
     this.listener = listener;
     header = Header.read(rocks);
@@ -54,7 +60,7 @@ public final class Ledger {
       staging = new Staging(view);
     }
     followers = new Followers(shape);
-    writer = new Writer(new Writes(rocks));
+    writer = new Writer(rocks, stepBytes, listener::spilled);
   }
 
   public Header header() {
@@ -74,6 +80,12 @@ public final class Ledger {
     writer.begin(shape, header.nextSlot());
     open = new Step();
     return open;
+  }
+
+  /** Drops the step that was not committed, if there is one. */
+  public void discard() {
+    open = null;
+    writer.discard();
   }
 
   public void discardStaged() {
@@ -142,16 +154,20 @@ public final class Ledger {
 
   private @Nullable Bytes slice(Scan scan, BooleanSupplier goOn, BiConsumer<Bytes, Bytes> action) {
     Step step = begin();
-    boolean more = scan.next();
-    while (more) {
-      action.accept(scan.key().copy(), scan.value().copy());
-      more = scan.next();
-      if (!goOn.getAsBoolean()) {
-        break;
+    try {
+      boolean more = scan.next();
+      while (more) {
+        action.accept(scan.key().copy(), scan.value().copy());
+        more = scan.next();
+        if (!goOn.getAsBoolean()) {
+          break;
+        }
       }
+      step.commit();
+      return more ? scan.key().copy() : null;
+    } finally {
+      discard();
     }
-    step.commit();
-    return more ? scan.key().copy() : null;
   }
 
   public void complete(Build build, Effort effort) {
@@ -274,9 +290,13 @@ public final class Ledger {
     private void write(long appliedIndex) {
       Header next = new Header(header.format(), appliedIndex, writer.nextSlot(), log);
       writer.writes().set(Space.HEADER, Bytes.EMPTY, Wire.encode(Header.class, next));
+      boolean spilled = writer.hasSpilled();
       long bytes = writer.commit();
       header = next;
       listener.written(bytes);
+      if (spilled) {
+        listener.spillEnded();
+      }
     }
 
     private void requireOpen() {

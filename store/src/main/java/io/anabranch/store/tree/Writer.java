@@ -1,31 +1,62 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.UndoLog;
 import io.anabranch.store.rocks.Writes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes to spaces within one batch, keeping their tallies and before-images. For the loop. */
 public final class Writer {
   private final Writes writes;
+  private final UndoLog undo;
+  private final long heapBytes;
+  private final LongConsumer onSpill;
   private final Map<Space, Tally> committedTallies = new HashMap<>();
   private final Map<Space, Tally> changedTallies = new HashMap<>();
   private Shape shape = Shape.EMPTY;
   private long nextSlot;
 
-  Writer(Writes writes) {
-    this.writes = writes;
+  private long handledBytes;
+
+  /**
+   * Makes a writer whose batches spill once they take so much heap. It reports how much write
+   * buffer each spill took.
+   */
+  Writer(Rocks rocks, long heapBytes, LongConsumer onSpill) {
+    writes = new Writes(rocks);
+    undo = new UndoLog(rocks);
+    this.heapBytes = heapBytes;
+    this.onSpill = onSpill;
   }
 
   void begin(Shape shape, long nextSlot) {
     this.shape = shape;
     this.nextSlot = nextSlot;
+    discard();
+  }
+
+  /** Drops the batch, with all that it has spilled. */
+  void discard() {
     writes.clear();
     changedTallies.clear();
+    undo.rollBack();
+  }
+
+  boolean hasSpilled() {
+    return undo.isOpen();
+  }
+
+  /** Returns the size of all the entries that were ever given to {@link #change}. */
+  long handledBytes() {
+    return handledBytes;
   }
 
   public Writes writes() {
@@ -50,6 +81,7 @@ public final class Writer {
 
   /** Changes one entry, and returns whether that made a difference. */
   boolean change(Space space, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    handledBytes += key.length() + length(before) + length(after);
     if (Objects.equals(before, after)) {
       return false;
     }
@@ -60,7 +92,23 @@ public final class Writer {
     }
     writes.set(space, key, after);
     count(space, key, before, after);
+    spillIfFull();
     return true;
+  }
+
+  static int length(@Nullable Bytes value) {
+    return value == null ? 0 : value.length();
+  }
+
+  private void spillIfFull() {
+    if (writes.treeBytes() < heapBytes) {
+      return;
+    }
+    if (!undo.isOpen()) {
+      undo.open(newRecordSpace());
+    }
+    onSpill.accept(undo.spill(writes));
+    Failpoints.reach("store.spilled");
   }
 
   /**
@@ -94,7 +142,7 @@ public final class Writer {
   /** Applies the batch, and returns about how much write buffer it took. */
   long commit() {
     changedTallies.forEach((space, tally) -> tally.write(writes, space));
-    long bytes = writes.commit();
+    long bytes = undo.commit(writes);
     committedTallies.putAll(changedTallies);
     return bytes;
   }
