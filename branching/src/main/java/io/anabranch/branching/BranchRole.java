@@ -52,6 +52,7 @@ public final class BranchRole implements ShardRole {
     copier = new SeedCopier(shard, transport, topology.branch().get(shard.shard()));
     handlers = new Handlers(shard, transport);
     new BranchService(host, copier, this::leadership).register(handlers);
+    new OwnWriteService(host).register(handlers);
   }
 
   private MirrorData data() {

@@ -6,11 +6,13 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -91,6 +93,10 @@ public final class BranchDraft {
     }
   }
 
+  public void note(List<KeylessUpdate> updates) {
+    overlay = overlay.with(overlay.backfills().with(updates, anchor.edits()));
+  }
+
   public void beginSwitch(SchemaChange change, SwitchPlan.Anchor next) {
     pending =
         new Branch.Pending(
@@ -104,7 +110,9 @@ public final class BranchDraft {
   public void swap() {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
-    overlay = new Overlay(done.overlay().rows().promote(bench.draft()), done.overlay().hidden());
+    overlay =
+        new Overlay(done.overlay().rows().promote(bench.draft()), done.overlay().hidden(), null)
+            .with(overlay.backfills().across(done.change(), anchor.edits(), done.anchor().edits()));
     anchor = done.anchor();
     fed = done.live() ? base : null;
     hold = done.live() ? null : Objects.requireNonNull(hold).withBase(base);

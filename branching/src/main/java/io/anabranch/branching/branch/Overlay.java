@@ -16,20 +16,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A branch's own writes.
  *
  * @param rows the rows written on the branch, in tables like any other
  * @param hidden for each table, the production keys of the rows that the branch replaced or deleted
+ * @param noted the keyless updates among those writes, or null for none
  */
-public record Overlay(Tables rows, Map<TableId, TreeId> hidden) {
+public record Overlay(Tables rows, Map<TableId, TreeId> hidden, @Nullable Backfills noted) {
   private static final Layout KEYS_ONLY = new Layout(List.of(), List.of());
 
   static Overlay create(ForestDraft draft, Schema schema) {
     Map<TableId, TreeId> hidden = new HashMap<>();
     schema.tables().forEach(table -> hidden.put(table.id(), draft.root(KEYS_ONLY)));
-    return new Overlay(Tables.create(draft, schema), hidden);
+    return new Overlay(Tables.create(draft, schema), hidden, null);
   }
 
   Overlay shadow(ForestDraft draft, SchemaChange change) {
@@ -44,7 +46,15 @@ public record Overlay(Tables rows, Map<TableId, TreeId> hidden) {
         }
       }
     }
-    return new Overlay(rows.shadow(draft, change), next);
+    return new Overlay(rows.shadow(draft, change), next, null);
+  }
+
+  public Backfills backfills() {
+    return noted == null ? Backfills.NONE : noted;
+  }
+
+  Overlay with(Backfills backfills) {
+    return new Overlay(rows, hidden, backfills.equals(Backfills.NONE) ? null : backfills);
   }
 
   public TreeId hidden(TableId table) {
@@ -59,11 +69,21 @@ public record Overlay(Tables rows, Map<TableId, TreeId> hidden) {
 
   /** Counts the rows that were written or deleted. */
   public long count(StoreReader store) {
-    return rows.schema().tables().stream()
-        .mapToLong(table ->
-            Math.max(
-                store.tree(rows.placement(table.id()).rows(), null).count(),
-                store.tree(hidden(table.id()), null).count()))
-        .sum();
+    return countByTable(store).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Counts them by the name of each table that has any. */
+  public Map<String, Long> countByTable(StoreReader store) {
+    Map<String, Long> counts = new HashMap<>();
+    for (Table table : rows.schema().tables()) {
+      long count =
+          Math.max(
+              store.tree(rows.placement(table.id()).rows(), null).count(),
+              store.tree(hidden(table.id()), null).count());
+      if (count > 0) {
+        counts.put(table.name(), count);
+      }
+    }
+    return counts;
   }
 }

@@ -7,7 +7,9 @@ import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.store.TreeId;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,10 @@ public sealed interface MirrorCommand {
   /** Discards a branch's own rows. */
   @WireTag(0x0989ad)
   record Reset(DatabaseId branch, long step) implements MirrorCommand {}
+
+  /** Remembers updates that are about to commit on a branch. */
+  @WireTag(0x5c41b7)
+  record NoteUpdates(DatabaseId branch, List<KeylessUpdate> updates) implements MirrorCommand {}
 
   /** Removes a branch for good. */
   @WireTag(0x7d0e23)

@@ -68,6 +68,8 @@ public final class MirrorMachine {
           step(batch, data.entry(id), step, null, BranchDraft::resume);
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);
+      case MirrorCommand.NoteUpdates note ->
+          edit(batch, note.branch(), draft -> draft.note(note.updates()));
       case MirrorCommand.Drop(DatabaseId id) -> reshape(batch, _ -> data.drop(batch, id));
     }
   }

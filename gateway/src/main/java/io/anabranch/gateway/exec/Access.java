@@ -70,6 +70,10 @@ public final class Access {
     return direction != Direction.UNORDERED;
   }
 
+  public boolean isByFullKey() {
+    return byFullKey;
+  }
+
   public boolean isOneShard() {
     List<Formula> shardKeys = spans.getFirst().shardKeys();
     return spans.size() == 1 && shardKeys != null && shardKeys.size() == 1;

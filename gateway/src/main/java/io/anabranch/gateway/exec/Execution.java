@@ -59,6 +59,11 @@ public final class Execution implements AutoCloseable {
     return computation == null ? values[slot] : computation.compute(this);
   }
 
+  /** Returns whether a slot is worked out by the gateway, as a subquery is. */
+  public boolean isComputed(int slot) {
+    return slots.computation(slot) != null;
+  }
+
   public @Nullable List<?> array(int parameter) {
     return (List<?>) values[parameter];
   }

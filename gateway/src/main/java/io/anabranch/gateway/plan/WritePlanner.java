@@ -12,15 +12,20 @@ import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +51,23 @@ final class WritePlanner {
                     renumbered(assignments, renumber),
                     returning.values.stream().map(renumber).toList()));
     Mover mover = Mover.of(planning.schema, table, assignments);
+    boolean keyless = !KeylessUpdates.fixesKey(access, update.where());
     return new WritePlan(
         "UPDATE",
         returning.columns,
         mover == null,
         execution -> {
-          Result result = step.run(execution, access.route(execution, step.arguments(execution)));
+          Map<Integer, Arguments> routed = access.route(execution, step.arguments(execution));
+          Transaction onBranch =
+              keyless && !execution.session().databaseId().equals(DatabaseId.PRODUCTION)
+                  ? execution.session().work().transaction()
+                  : null;
+          Result result = step.run(execution, routed);
+          if (onBranch != null) {
+            onBranch.note(
+                Collections.min(routed.keySet()),
+                KeylessUpdates.describe(table, access, assignments, execution));
+          }
           RowSource rows = ShardStep.rows(execution, result, RowOrder.NONE);
           if (mover != null) {
             mover.move(execution, result.moved());

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
+import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -72,6 +73,7 @@ public final class Transaction {
   private final TransactionId id;
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
   private final Map<TableId, Long> firstVersions = new HashMap<>();
+  private final UnsentUpdates updates = new UnsentUpdates();
   private int steps;
   private long rowsAffected;
   private boolean ended;
@@ -115,6 +117,11 @@ public final class Transaction {
     return () -> used(plan, finish(plan, number, requests, calls));
   }
 
+  /** Has a shard that the last statement ran on remember it, if it is committed. */
+  public void note(int shard, KeylessUpdate update) {
+    updates.add(steps, shard, update);
+  }
+
   /** Returns a savepoint. */
   public int mark() {
     return steps;
@@ -122,6 +129,7 @@ public final class Transaction {
 
   /** Undoes the statements since a savepoint, and frees their locks. */
   public void rollbackTo(int mark) {
+    updates.rollbackTo(mark);
     int number = ++steps;
     var calls = new ArrayList<CompletableFuture<Done>>();
     parts.forEach((shard, part) -> {
@@ -144,6 +152,7 @@ public final class Transaction {
             .toList();
     boolean outcomeKnown = false;
     try {
+      updates.send(cluster, session.database().id());
       if (!participants.isEmpty()) {
         commit(participants);
         participants.forEach(participant -> leave(participant.shard()));

@@ -1,0 +1,93 @@
+package io.anabranch.gateway.plan;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import io.anabranch.gateway.exec.Access;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.KeylessUpdate;
+import io.anabranch.protocol.sql.Operation.Assignment;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.Term;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes an UPDATE that may be a backfill, and words it as the schema edit that a merge
+ * carries.
+ */
+final class KeylessUpdates {
+  private static final int MOST_CHARACTERS = 4_000;
+
+  private KeylessUpdates() {}
+
+  /** Keys that a query supplies are not fixed: that is how a backfill is cut into batches. */
+  static boolean fixesKey(Access access, @Nullable Term where) {
+    return access.isByFullKey()
+        && (where == null
+            || !where.contains(term ->
+                term instanceof Term.Subquery query && query.use() == Term.Subquery.Use.ARRAY));
+  }
+
+  static KeylessUpdate describe(
+      Table table, Access access, List<Assignment> assignments, Execution execution) {
+    Expr filter = access.source(UnaryOperator.identity()).filter();
+    return new KeylessUpdate(
+        table.id(),
+        assignments.stream().map(Assignment::column).collect(toSet()),
+        asUsing(
+            table,
+            assignments.stream().map(assignment -> where(filter, assignment, table)).toList(),
+            execution));
+  }
+
+  private static Assignment where(@Nullable Expr filter, Assignment assignment, Table table) {
+    Column column = table.column(assignment.column());
+    return filter == null
+        ? assignment
+        : new Assignment(
+            column.id(),
+            new Expr.Case(
+                column.type(),
+                List.of(new Expr.When(filter, assignment.value())),
+                column.reference()));
+  }
+
+  /** A USING sees only the row at hand, and may not move it to another shard. */
+  private static @Nullable String asUsing(
+      Table table, List<Assignment> fills, Execution execution) {
+    for (Assignment fill : fills) {
+      if (fill.column().equals(table.shardKey())
+          || table.column(fill.column()).generated() != null
+          || Exprs.walk(fill.value())
+              .anyMatch(part ->
+                  part instanceof Expr.Parameter slot && execution.isComputed(slot.index()))) {
+        return null;
+      }
+    }
+    String sql =
+        fills.stream()
+            .map(fill ->
+                "ALTER COLUMN %s TYPE %s USING %s"
+                    .formatted(
+                        SqlPrinter.identifier(table.column(fill.column()).name()),
+                        table.column(fill.column()).type().sqlName(),
+                        SqlPrinter.assigned(bound(fill.value(), execution), table)))
+            .collect(joining(", ", "ALTER TABLE " + SqlPrinter.identifier(table.name()) + " ", ""));
+    return sql.length() <= MOST_CHARACTERS ? sql : null;
+  }
+
+  private static Expr bound(Expr value, Execution execution) {
+    return Exprs.rewrite(
+        value,
+        part ->
+            part instanceof Expr.Parameter slot
+                ? Exprs.constant(slot.type(), execution.get(slot.index()))
+                : part);
+  }
+}
