@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
 public final class TestCluster implements AutoCloseable {
   public static final String PRODUCTION = "production";
   static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Pattern PORT = Pattern.compile("(?<=port = )\\d+");
 
   private final Path folder = Files.createTempDirectory("anabranch-test-");
   private final Path failpoints = Files.createDirectory(folder.resolve("failpoints"));
@@ -42,12 +45,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a cluster with more options for {@code up}, such as {@code --log-retention 1MB}. */
   public static TestCluster start(int shards, int replicas, String... options) {
-    TestCluster cluster;
-    try {
-      cluster = new TestCluster();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    TestCluster cluster = empty();
     var up =
         Stream.of(
             "up",
@@ -61,6 +59,37 @@ public final class TestCluster implements AutoCloseable {
             "768MB");
     cluster.ok(Stream.concat(up, Stream.of(options)).toArray(String[]::new));
     return cluster;
+  }
+
+  /** Unpacks an archive of a cluster's folder, and gives it free ports. {@link #up} starts it. */
+  public static TestCluster unpack(Path archive) throws IOException {
+    TestCluster cluster = empty();
+    Process tar =
+        new ProcessBuilder("tar", "-xf", archive.toString(), "-C", cluster.folder.toString())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    if (tar.onExit().join().exitValue() != 0) {
+      throw new IOException("tar could not unpack " + archive);
+    }
+    Path file = cluster.folder.resolve("cluster.toml");
+    String text = Files.readString(file);
+    int oldFirst = PORT.matcher(text).results().mapToInt(TestCluster::port).min().orElseThrow();
+    Files.writeString(
+        file,
+        PORT.matcher(text).replaceAll(old -> "" + (port(old) - oldFirst + cluster.ports.first())));
+    return cluster;
+  }
+
+  private static int port(MatchResult match) {
+    return Integer.parseInt(match.group());
+  }
+
+  private static TestCluster empty() {
+    try {
+      return new TestCluster();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Path folder() {

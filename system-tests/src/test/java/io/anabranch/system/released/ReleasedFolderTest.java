@@ -1,0 +1,86 @@
+package io.anabranch.system.released;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.anabranch.testkit.cluster.CommandLine;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens folders that the released version wrote, checks every row, and carries on their work. */
+class ReleasedFolderTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"stopped", "killed"})
+  void opensWholeAndCarriesOn(String name) throws Exception {
+    try (var folder = ReleasedFolder.unpack(name)) {
+      TestCluster cluster = folder.cluster();
+      cluster.up();
+      folder.assertEveryRow();
+      assertStates(cluster);
+      assertUserLogsIn(cluster);
+      assertRulesHold(cluster);
+
+      cluster.ok("branch", "resume", "paused");
+      cluster.ok("branch", "wait", "paused");
+      folder.assertRows("paused", "accounts", PRODUCTION);
+      folder.assertRows("paused", "entries", PRODUCTION);
+
+      cluster.ok("merge", "swap", "postponed");
+      folder.assertRows(PRODUCTION, "entries", "postponed");
+      assertThat(cluster.query(PRODUCTION, "SELECT account_id FROM entries WHERE memo = 'entry 9'"))
+          .containsExactly("9");
+
+      cluster.execute(
+          PRODUCTION,
+          "INSERT INTO entries (account_id, amount) VALUES (1, 5)",
+          "UPDATE accounts SET cents = 77 WHERE id IN (2, 9, 800001)");
+      assertThat(cluster.query(PRODUCTION, "SELECT count(*), count(DISTINCT id) FROM entries"))
+          .containsExactly("601|601");
+      cluster.ok("branch", "create", "later");
+      assertThat(folder.rows("later", "entries")).isEqualTo(folder.rows(PRODUCTION, "entries"));
+      cluster.ok("branch", "verify", "later");
+    }
+  }
+
+  private static void assertStates(TestCluster cluster) {
+    assertThat(cluster.ok("branch", "list").get("branches"))
+        .extracting(branch -> branch.get("name").asText() + " " + branch.get("state").asText())
+        .containsExactlyInAnyOrder("merged live", "own live", "paused paused", "postponed live");
+    assertThat(cluster.ok("merge", "status", "merged").get("state").asText()).isEqualTo("merged");
+    assertThat(cluster.ok("branch", "misfits", "own").get("misfits"))
+        .extracting(misfit -> misfit.at("/key/id").asText())
+        .containsExactly("800001");
+    cluster.ok("branch", "verify", "own");
+  }
+
+  private static void assertUserLogsIn(TestCluster cluster) throws IOException, SQLException {
+    var environment = new HashMap<>(cluster.environment());
+    environment.put(
+        "ANABRANCH_TOKEN",
+        new ObjectMapper()
+            .readTree(cluster.folder().resolve("ana.json").toFile())
+            .get("token")
+            .asText());
+    String url = CommandLine.run(environment, List.of("url", PRODUCTION)).output().strip();
+    try (var connection = TestCluster.connect(URI.create(url))) {
+      assertThat(connection.getMetaData().getUserName()).isEqualTo("ana");
+    }
+  }
+
+  private static void assertRulesHold(TestCluster cluster) throws SQLException {
+    assertThatThrownBy(() -> cluster.execute(PRODUCTION, "UPDATE accounts SET cents = -1"))
+        .hasMessageContaining("violates check constraint");
+    assertThat(
+            cluster.query(
+                "own", "INSERT INTO notes (body) VALUES ('after the upgrade') RETURNING id > 31"))
+        .containsExactly("t");
+  }
+}
