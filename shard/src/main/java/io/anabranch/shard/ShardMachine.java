@@ -69,6 +69,7 @@ final class ShardMachine implements StateMachine<Long> {
       applyWhileAble(commands, results);
     } catch (StoreException e) {
       // What the failed batch did in memory must go with it.
+      replica.store().discardBatch();
       replica.load();
       replica.report(e);
       replica.loop().schedule(DISK_RETRY, () -> replica.raft().resume());
