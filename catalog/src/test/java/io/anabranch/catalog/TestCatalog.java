@@ -45,6 +45,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Three real catalog replicas with their HTTP servers, over fake shards and an in-memory network.
@@ -143,7 +144,11 @@ final class TestCatalog implements AutoCloseable {
 
   DdlRequests.RunDdl request(String database, String user, String... statements) {
     return new DdlRequests.RunDdl(
-        UUID.randomUUID().toString(), id(database), user, List.of(statements), "UTC", 200);
+        UUID.randomUUID().toString(),
+        id(database),
+        user,
+        Stream.of(statements).map(text -> new DdlRequests.Statement(text, "UTC")).toList(),
+        200);
   }
 
   DdlRequests.DdlProgress finish(Transport gateway, DdlRequests.RunDdl request) {

@@ -27,9 +27,12 @@ import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,17 +117,21 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   private SchemaEditor.Result edit(Task.RunDdl ddl) {
-    List<Ddl> parsed =
-        ddl.statements().stream()
-            .flatMap(text -> Parser.parse(text).stream())
-            .map(SchemaDriver::asDdl)
-            .toList();
+    List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
     long seed = leader.scheduler().random().nextLong();
-    return term.decide(draft ->
-        SchemaEditor.apply(
-            draft.state().schema(database),
-            parsed,
-            new EditContext(draft::nextNumber, draft.now(), seed, ddl.timeZone())));
+    return term.decide(draft -> {
+      var editor =
+          new SchemaEditor(
+              draft.state().schema(database),
+              new EditContext(draft::nextNumber, draft.now(), seed));
+      var notices = new ArrayList<SqlNotice>();
+      for (int i = 0; i < parsed.size(); i++) {
+        for (Parsed statement : parsed.get(i)) {
+          notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i)));
+        }
+      }
+      return new SchemaEditor.Result(editor.change(), notices);
+    });
   }
 
   private static Ddl asDdl(Parsed parsed) {
@@ -152,11 +159,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   private void requireEmptyTables(SchemaChange change) {
-    List<TableId> existing =
+    Set<TableId> existing =
         change.tables().stream()
             .filter(table -> !(table instanceof TableChange.Created))
             .map(TableChange::id)
-            .toList();
+            .collect(Collectors.toSet());
     if (existing.isEmpty()) {
       return;
     }

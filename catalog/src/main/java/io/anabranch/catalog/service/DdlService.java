@@ -12,6 +12,7 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
@@ -20,6 +21,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests.CancelDdl;
 import io.anabranch.protocol.control.DdlRequests.DdlProgress;
 import io.anabranch.protocol.control.DdlRequests.RunDdl;
+import io.anabranch.protocol.control.DdlRequests.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -91,7 +93,9 @@ public final class DdlService {
   }
 
   private static void submit(Draft draft, String id, RunDdl request) {
-    if (request.statements().stream().mapToLong(String::length).sum() > MAX_CHARACTERS) {
+    List<String> texts = request.statements().stream().map(Statement::text).toList();
+    List<String> zones = request.statements().stream().map(Statement::timeZone).toList();
+    if (texts.stream().mapToLong(String::length).sum() > MAX_CHARACTERS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "one schema change may hold at most " + MAX_CHARACTERS + " characters of DDL");
@@ -104,7 +108,7 @@ public final class DdlService {
               request.database(),
               editableName(draft.state(), request.database()),
               request.user(),
-              new Task.RunDdl(request.statements(), request.timeZone()),
+              new Task.RunDdl(texts, Environment.DEFAULT.timeZone(), zones),
               false));
     } catch (ApiException refusal) {
       throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());

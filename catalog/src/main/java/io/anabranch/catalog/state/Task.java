@@ -45,9 +45,19 @@ public record Task(
   @WireTag(0xc5ccb0)
   public record Drop() implements Command {}
 
-  /** Runs statements as one change. */
+  /**
+   * Runs statements as one change.
+   *
+   * @param timeZone that of all statements, in a task that was stored without {@code timeZones}
+   * @param timeZones that of each statement
+   */
   @WireTag(0x4a2363)
-  public record RunDdl(List<String> statements, String timeZone) implements SwitchCommand {}
+  public record RunDdl(List<String> statements, String timeZone, @Nullable List<String> timeZones)
+      implements SwitchCommand {
+    public String timeZoneOf(int statement) {
+      return timeZones == null ? timeZone : timeZones.get(statement);
+    }
+  }
 
   /** Takes production's newer schema changes into the branch. */
   @WireTag(0x5aa376)

@@ -2,8 +2,10 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import io.anabranch.sql.syntax.Ddl;
@@ -14,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The DDL of an open transaction, which goes to the catalog at commit as one schema switch, and the
@@ -26,6 +29,11 @@ final class PendingDdl {
   /** How much has been collected. */
   record Mark(int statements, int seeds) {}
 
+  private record Collected(Ddl parsed, DdlRequests.Statement sent) {}
+
+  /** The statements so far, applied to one version of the schema. */
+  private record Preview(Schema base, SchemaEditor editor) {}
+
   /** Ids for a schema that is only looked at, far above any that the catalog issues. */
   private static final long UNISSUED_IDS = 1 << 30;
 
@@ -34,8 +42,9 @@ final class PendingDdl {
 
   private final Session session;
   private long bytes;
-  private final List<Parsed> statements = new ArrayList<>();
+  private final List<Collected> statements = new ArrayList<>();
   private final List<Seed> seeds = new ArrayList<>();
+  private @Nullable Preview preview;
 
   PendingDdl(Session session) {
     this.session = session;
@@ -50,6 +59,9 @@ final class PendingDdl {
   }
 
   void undoTo(Mark mark) {
+    if (mark.statements() < statements.size()) {
+      preview = null;
+    }
     statements.subList(mark.statements(), statements.size()).clear();
     seeds.subList(mark.seeds(), seeds.size()).clear();
   }
@@ -58,6 +70,7 @@ final class PendingDdl {
     statements.clear();
     seeds.clear();
     bytes = 0;
+    preview = null;
   }
 
   /** Adds a statement, and fails at once if it does not fit the schema. */
@@ -73,13 +86,57 @@ final class PendingDdl {
       throw mixed("DDL after writing rows in the same transaction");
     }
     count(statement.text().length());
-    statements.add(statement);
-    SchemaEditor.checkSoFar(session.database().refreshSchema(), parsed()).forEach(session::notice);
+    var collected =
+        new Collected(
+            (Ddl) statement.statement(),
+            new DdlRequests.Statement(statement.text(), session.settings().get(Setting.TIME_ZONE)));
+    check(collected).forEach(session::notice);
+    statements.add(collected);
     if (statements.size() == 1
         && statement.statement() instanceof Ddl.CreateTable create
-        && isSkipped(create)) {
+        && !creates(create.name())) {
       clear();
     }
+  }
+
+  /**
+   * Reading the schema takes as long as it is large, so only the first and a failing statement do.
+   */
+  private List<SqlNotice> check(Collected statement) {
+    Schema known = isEmpty() ? session.database().refreshSchema() : session.database().schema();
+    try {
+      return run(statement, known);
+    } catch (SqlException e) {
+      Schema newest = session.database().refreshSchema();
+      if (newest.version() == known.version()) {
+        throw e;
+      }
+      return run(statement, newest);
+    }
+  }
+
+  private List<SqlNotice> run(Collected statement, Schema base) {
+    Preview present = previewOn(base);
+    // A statement that fails leaves the editor half changed.
+    preview = null;
+    List<SqlNotice> notices = present.editor().run(statement.parsed(), statement.sent().timeZone());
+    preview = present;
+    return notices;
+  }
+
+  private Preview previewOn(Schema base) {
+    if (preview == null || preview.base().version() != base.version()) {
+      var editor =
+          new SchemaEditor(
+              base,
+              new EditContext(
+                  new AtomicLong(UNISSUED_IDS)::incrementAndGet,
+                  Instant.ofEpochMilli(session.services().scheduler().epochMillis()),
+                  0));
+      statements.forEach(statement -> editor.run(statement.parsed(), statement.sent().timeZone()));
+      preview = new Preview(base, editor);
+    }
+    return preview;
   }
 
   void add(Seed seed) {
@@ -89,38 +146,18 @@ final class PendingDdl {
 
   /** Returns whether the name is sure to stand for a new, empty table once the DDL is applied. */
   boolean creates(RelationName table) {
-    boolean created = false;
-    for (Ddl statement : parsed()) {
-      if (statement instanceof Ddl.CreateTable create
-          && create.name().name().equals(table.name())) {
-        created |= !isSkipped(create);
-      } else if (statement instanceof Ddl.DropTable
-          || (statement instanceof Ddl.AlterTable alter
-              && alter.actions().stream().anyMatch(TableAction.RenameTable.class::isInstance))) {
-        created = false;
-      }
-    }
-    return created && table.isPublic();
+    return previewOn(session.database().schema()).editor().creates(table);
   }
 
   /** Returns the newest schema, as this DDL will leave it. */
   Schema preview() {
     Schema schema = session.database().refreshSchema();
-    if (isEmpty()) {
-      return schema;
-    }
-    var context =
-        new EditContext(
-            new AtomicLong(UNISSUED_IDS)::incrementAndGet,
-            Instant.ofEpochMilli(session.services().scheduler().epochMillis()),
-            0,
-            session.settings().get(Setting.TIME_ZONE));
-    return SchemaEditor.apply(schema, parsed(), context).change().applyTo(schema);
+    return isEmpty() ? schema : previewOn(schema).editor().change().applyTo(schema);
   }
 
   /** Applies the DDL, and then commits the rows. */
   void commit() {
-    List<String> texts = statements.stream().map(Parsed::text).toList();
+    List<DdlRequests.Statement> texts = statements.stream().map(Collected::sent).toList();
     List<Seed> waiting = List.copyOf(seeds);
     if (!waiting.isEmpty()) {
       SeedCheck.run(preview(), waiting);
@@ -171,11 +208,6 @@ final class PendingDdl {
         "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
   }
 
-  private boolean isSkipped(Ddl.CreateTable create) {
-    return create.ifNotExists()
-        && session.database().schema().findTable(create.name().name()).isPresent();
-  }
-
   private void count(long added) {
     bytes += added;
     if (bytes > MOST_BYTES) {
@@ -183,9 +215,5 @@ final class PendingDdl {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction with DDL may hold at most " + MOST_BYTES + " bytes of statements");
     }
-  }
-
-  private List<Ddl> parsed() {
-    return statements.stream().map(parsed -> (Ddl) parsed.statement()).toList();
   }
 }

@@ -35,16 +35,11 @@ public final class SchemaChanges {
   }
 
   /** Applies the statements as one change, and returns its notices. */
-  List<SqlNotice> apply(Session session, List<String> statements) {
+  List<SqlNotice> apply(Session session, List<DdlRequests.Statement> statements) {
     String id = new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
     var run =
-        new DdlRequests.RunDdl(
-            id,
-            session.databaseId(),
-            session.user(),
-            statements,
-            session.settings().get(Setting.TIME_ZONE),
-            POLL_MILLIS);
+        new DdlRequests.RunDdl(id, session.databaseId(), session.user(), statements, POLL_MILLIS);
+
     long lastNotice = scheduler.nanos();
     for (boolean begun = false; ; begun = true) {
       DdlRequests.DdlProgress progress = ask(run, begun);

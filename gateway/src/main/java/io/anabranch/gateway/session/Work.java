@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.sql.syntax.Ddl;
@@ -188,7 +189,9 @@ public final class Work {
       session
           .services()
           .schemaChanges()
-          .apply(session, List.of(statement.text()))
+          .apply(
+              session,
+              List.of(new DdlRequests.Statement(statement.text(), current.get(Setting.TIME_ZONE))))
           .forEach(session::notice);
     } else {
       ddl.add(statement);

@@ -13,6 +13,9 @@ import java.util.List;
 public final class DdlRequests {
   private DdlRequests() {}
 
+  /** One DDL statement, and the time zone that its session had when it ran. */
+  public record Statement(String text, String timeZone) {}
+
   /**
    * Runs statements as one atomic change, and reports when it ends or after the wait. Repeat it,
    * with the same id, until it has ended. A failure is thrown as the statement's SqlException. Only
@@ -20,16 +23,9 @@ public final class DdlRequests {
    *
    * @param id unique across gateways and their restarts
    * @param user the session's user, for the audit log
-   * @param statements each one DDL statement's text
-   * @param timeZone the session's
    */
   public record RunDdl(
-      String id,
-      DatabaseId database,
-      String user,
-      List<String> statements,
-      String timeZone,
-      int waitMillis)
+      String id, DatabaseId database, String user, List<Statement> statements, int waitMillis)
       implements Request<DdlProgress> {}
 
   /**

@@ -9,24 +9,31 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A schema while it is edited: its tables, and the one namespace that they share with indexes. */
 final class SchemaDraft {
-  private final EditContext context;
-  private final List<TableDraft> tables = new ArrayList<>();
+  private final Map<TableId, TableDraft> tables = new LinkedHashMap<>();
+  private final Namespace names = new Namespace();
   private final List<TableChange> dropped = new ArrayList<>();
   private final List<SqlNotice> notices = new ArrayList<>();
+  private EditContext context;
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
-    base.tables().forEach(table -> tables.add(new TableDraft(table)));
+    base.tables().forEach(table -> add(new TableDraft(table)));
   }
 
   EditContext context() {
     return context;
+  }
+
+  void useTimeZone(String timeZone) {
+    context = new EditContext(context.ids(), context.now(), context.seed(), timeZone);
   }
 
   long newId() {
@@ -34,12 +41,18 @@ final class SchemaDraft {
   }
 
   TableDraft create(String name) {
-    tables.add(new TableDraft(new TableId(newId()), name));
-    return tables.getLast();
+    return add(new TableDraft(new TableId(newId()), name));
+  }
+
+  private TableDraft add(TableDraft table) {
+    tables.put(table.id(), table);
+    names.edit(table);
+    return table;
   }
 
   void drop(TableDraft table) {
-    tables.remove(table);
+    tables.remove(table.id());
+    names.remove(table);
     if (table.origin != null) {
       dropped.add(new TableChange.Dropped(table.origin));
     }
@@ -47,16 +60,32 @@ final class SchemaDraft {
 
   SchemaChange change() {
     return new SchemaChange(
-        Stream.concat(dropped.stream(), tables.stream().flatMap(table -> table.change().stream()))
+        Stream.concat(
+                dropped.stream(),
+                tables.values().stream().flatMap(table -> table.change().stream()))
             .toList());
+  }
+
+  /** Returns whether a table of the base is altered or dropped. */
+  boolean changes(TableId id) {
+    TableDraft table = tables.get(id);
+    return table == null || table.primaryKey == null || table.change().isPresent();
+  }
+
+  boolean creates(RelationName name) {
+    return ownerOf(name)
+        .filter(table -> table.origin == null && table.name.equals(name.name()))
+        .isPresent();
+  }
+
+  private Optional<TableDraft> ownerOf(RelationName name) {
+    return name.isPublic() ? names.ownerOf(name.name()) : Optional.empty();
   }
 
   /** Finds a table. It is absent, with a notice, only under IF EXISTS. */
   Optional<TableDraft> table(RelationName name, boolean ifExists) {
-    Optional<TableDraft> table =
-        tables.stream()
-            .filter(each -> name.isPublic() && each.name.equals(name.name()))
-            .findFirst();
+    Optional<TableDraft> table = ownerOf(name).filter(owner -> owner.name.equals(name.name()));
+    table.ifPresent(names::edit);
     if (table.isEmpty()) {
       missing(
           name,
@@ -69,10 +98,8 @@ final class SchemaDraft {
 
   /** Finds an index's table. It is absent, with a notice, only under IF EXISTS. */
   Optional<TableDraft> tableOfIndex(RelationName name, boolean ifExists, SqlState whenMissing) {
-    Optional<TableDraft> table =
-        tables.stream()
-            .filter(each -> name.isPublic() && each.indexNames().anyMatch(name.name()::equals))
-            .findFirst();
+    Optional<TableDraft> table = ownerOf(name).filter(owner -> !owner.name.equals(name.name()));
+    table.ifPresent(names::edit);
     if (table.isEmpty()) {
       missing(
           name,
@@ -108,12 +135,11 @@ final class SchemaDraft {
   }
 
   boolean hasRelation(String name) {
-    return tables.stream()
-        .anyMatch(table -> table.name.equals(name) || table.indexNames().anyMatch(name::equals));
+    return names.ownerOf(name).isPresent();
   }
 
   boolean hasConstraint(String name) {
-    return tables.stream().anyMatch(table -> table.hasConstraint(name));
+    return names.hasConstraint(name);
   }
 
   /** Raises the error, or under IF EXISTS and IF NOT EXISTS makes a notice of it. */

@@ -5,22 +5,22 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
 public final class SchemaEditor {
   private final SchemaDraft schema;
 
-  private SchemaEditor(Schema base, EditContext context) {
+  /** Starts a series of statements, which are given one by one. */
+  public SchemaEditor(Schema base, EditContext context) {
     this.schema = new SchemaDraft(base, context);
   }
 
@@ -41,21 +41,26 @@ public final class SchemaEditor {
     return new Result(editor.schema.change(), editor.schema.takeNotices());
   }
 
-  /**
-   * Checks the statements of an open transaction, whose tables may still lack a primary key, and
-   * returns the last one's notices.
-   */
-  public static List<SqlNotice> checkSoFar(Schema schema, List<Ddl> statements) {
-    // Real ids are positive, so these stand-ins meet none of them.
-    SchemaEditor editor =
-        new SchemaEditor(
-            schema, new EditContext(new AtomicLong()::decrementAndGet, Instant.EPOCH, 0));
-    List<SqlNotice> notices = List.of();
-    for (Ddl statement : statements) {
-      editor.run(statement);
-      notices = editor.schema.takeNotices();
-    }
-    return notices;
+  /** Applies one more statement and returns its notices. After a failure the editor is useless. */
+  public List<SqlNotice> run(Ddl statement, String timeZone) {
+    schema.useTimeZone(timeZone);
+    run(statement);
+    return schema.takeNotices();
+  }
+
+  /** Returns the net change so far. Every table must have its primary key by now. */
+  public SchemaChange change() {
+    return schema.change();
+  }
+
+  /** Returns whether the statements so far alter or drop a table of the first schema. */
+  public boolean changes(TableId table) {
+    return schema.changes(table);
+  }
+
+  /** Returns whether the name now stands for a table that the statements created. */
+  public boolean creates(RelationName table) {
+    return schema.creates(table);
   }
 
   private static Ddl ddl(Parsed parsed) {

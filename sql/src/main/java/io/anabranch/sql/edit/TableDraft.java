@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
@@ -96,11 +97,19 @@ final class TableDraft {
         indexes.stream().map(Index::name));
   }
 
+  Stream<String> constraintNames() {
+    return Streams.concat(
+        Stream.ofNullable(primaryKey).map(Table.PrimaryKey::name),
+        checks.stream().map(Check::name),
+        indexes.stream().filter(Index::constraint).map(Index::name));
+  }
+
   boolean hasConstraint(String constraint) {
-    return hasKeyNamed(constraint)
-        || checks.stream().anyMatch(check -> check.name().equals(constraint))
-        || indexes.stream()
-            .anyMatch(index -> index.constraint() && index.name().equals(constraint));
+    return constraintNames().anyMatch(constraint::equals);
+  }
+
+  TableId id() {
+    return id;
   }
 
   /** Returns the generated columns that read a column. */
