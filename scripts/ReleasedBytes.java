@@ -1,0 +1,234 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.*;
+import java.util.stream.Stream;
+
+/**
+ * Has a released version encode samples of all that it stores, for ReleasedBytesTest. Together they
+ * hold every record, subtype and enum constant that a stored type can reach.
+ *
+ * <pre>
+ * java -cp "RELEASED/target/builds/current/*" scripts/ReleasedBytes.java \
+ *   > system-tests/src/test/resources/released/bytes.jsonl
+ * </pre>
+ */
+class ReleasedBytes {
+  static final String STORED =
+      """
+      model.change.SchemaChange net.Done net.files.FileManifest
+      node.DataFolder$Addresses node.DataFolder$Label
+      raft.log.BallotFile$Slot raft.log.Segment$Header
+      store.build.BulkLoad$Plan store.build.Product store.build.Verifier$Moment
+      store.log.ChangeLog$Stored store.tree.Build store.tree.Effort store.tree.Freeze
+      store.tree.Header store.tree.Reason store.tree.Spaces store.tree.Tally store.tree.Tree
+      protocol.DatabaseId protocol.ShardRequests$Notice protocol.control.SqlUsers
+      protocol.sql.TransactionId protocol.sql.TransactionId$Slot
+      shard.state.Prepared shard.state.Receipt shard.state.SavedTransaction shard.state.ShardCommand
+      shard.state.ShardState$CounterKey shard.state.ShardState$Decision shard.state.ShardState$Marker
+      shard.state.ShardState$Only shard.state.SwitchRecord
+      branching.log.LogEvent branching.log.LogTail branching.mirror.BranchEntry
+      branching.mirror.MirrorCommand branching.mirror.MirrorData$FeedPosition
+      branching.mirror.MirrorState branching.production.LogTrimmer$Trim
+      branching.production.ProductionData$State catalog.state.Edit$Batch catalog.state.StateFile
+      """;
+
+  static final int MOST_TRIES = 200;
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  final Random random = new Random(1);
+  /** The subtypes and constants that a printed sample holds. */
+  final Set<Object> shown = new HashSet<>();
+  /** Those that the sample in the making adds. */
+  final Set<Object> added = new HashSet<>();
+
+  void main() throws Exception {
+    for (String name : STORED.strip().split("\\s+")) {
+      Class<?> type = Class.forName("io.anabranch." + name);
+      print(type);
+      for (int tries = 0; !unshown(type).isEmpty(); tries++) {
+        if (tries == MOST_TRIES) {
+          throw new IllegalStateException("no sample of " + type + " holds " + unshown(type));
+        }
+        print(type);
+      }
+    }
+  }
+
+  <T> void print(Class<T> type) throws Exception {
+    Bytes bytes = Wire.encode(type, type.cast(sample(type, 0)));
+    if (shown.add(type) | shown.addAll(added)) {
+      IO.println(
+          JSON.createObjectNode()
+              .put("type", type.getName())
+              .put("bytes", HexFormat.of().formatHex(bytes.array()))
+              .set("value", describe(Wire.decode(type, bytes))));
+    }
+    added.clear();
+  }
+
+  Set<Object> unshown(Type type) {
+    Set<Object> found = new HashSet<>();
+    collect(type, new HashSet<>(), found);
+    found.removeAll(shown);
+    found.removeAll(added);
+    return found;
+  }
+
+  void collect(Type type, Set<Type> visited, Set<Object> choices) {
+    if (type instanceof ParameterizedType generic) {
+      Stream.of(generic.getActualTypeArguments()).forEach(item -> collect(item, visited, choices));
+    } else if (type instanceof Class<?> plain && visited.add(plain)) {
+      if (plain.isEnum()) {
+        choices.addAll(List.of(plain.getEnumConstants()));
+      } else if (plain.isRecord()) {
+        choices.add(plain);
+        Stream.of(plain.getRecordComponents())
+            .forEach(field -> collect(field.getGenericType(), visited, choices));
+      } else if (plain.isSealed()) {
+        Stream.of(plain.getPermittedSubclasses()).forEach(sub -> collect(sub, visited, choices));
+      }
+    }
+  }
+
+  Object sample(Type type, int depth) throws Exception {
+    if (type instanceof ParameterizedType generic) {
+      return collection(generic, depth);
+    }
+    Class<?> plain = (Class<?>) type;
+    if (plain.isEnum()) {
+      List<?> constants = List.of(plain.getEnumConstants());
+      Object constant =
+          constants.stream().filter(this::isNew).findFirst().map(Object.class::cast).orElse(pick(constants));
+      added.add(constant);
+      return constant;
+    }
+    if (plain.isRecord()) {
+      return record(plain, depth);
+    }
+    return plain.isSealed() ? sample(subtype(plain, depth), depth) : scalar(plain);
+  }
+
+  /** Prefers what no sample shows yet, and otherwise what is small. */
+  Class<?> subtype(Class<?> sealed, int depth) {
+    List<Class<?>> all = List.of(sealed.getPermittedSubclasses());
+    List<Class<?>> unseen = all.stream().filter(sub -> sub.isRecord() && isNew(sub)).toList();
+    List<Class<?>> leading = all.stream().filter(sub -> !unshown(sub).isEmpty()).toList();
+    if (depth < 12 && added.size() < 12 && !leading.isEmpty()) {
+      return pick(unseen.isEmpty() ? leading : unseen);
+    }
+    return Collections.min(all, Comparator.comparingInt(this::weight));
+  }
+
+  int weight(Class<?> type) {
+    Set<Type> visited = new HashSet<>();
+    collect(type, visited, new HashSet<>());
+    return visited.size();
+  }
+
+  /** A constructor may refuse some values, so others are tried. */
+  Object record(Class<?> type, int depth) throws Exception {
+    RecordComponent[] fields = type.getRecordComponents();
+    var constructor =
+        type.getDeclaredConstructor(
+            Stream.of(fields).map(RecordComponent::getType).toArray(Class<?>[]::new));
+    constructor.setAccessible(true);
+    Set<Object> before = Set.copyOf(added);
+    for (int tries = 0; ; tries++) {
+      added.add(type);
+      var values = new Object[fields.length];
+      for (int i = 0; i < fields.length; i++) {
+        boolean nullable = fields[i].getAnnotatedType().getAnnotations().length > 0;
+        boolean known = shown.contains(type) || before.contains(type);
+        boolean dull = known && (depth > 12 || unshown(fields[i].getGenericType()).isEmpty());
+        values[i] = nullable && dull ? null : sample(fields[i].getGenericType(), depth + 1);
+      }
+      try {
+        return constructor.newInstance(values);
+      } catch (InvocationTargetException refusal) {
+        added.retainAll(before);
+        if (tries == MOST_TRIES) {
+          throw refusal;
+        }
+      }
+    }
+  }
+
+  Object collection(ParameterizedType type, int depth) throws Exception {
+    Class<?> raw = (Class<?>) type.getRawType();
+    Object first = sample(type.getActualTypeArguments()[0], depth + 1);
+    if (Map.class.isAssignableFrom(raw)) {
+      Map<Object, Object> map =
+          SortedMap.class.isAssignableFrom(raw) ? new TreeMap<>() : new LinkedHashMap<>();
+      map.put(first, sample(type.getActualTypeArguments()[1], depth + 1));
+      return map;
+    }
+    if (Set.class.isAssignableFrom(raw)) {
+      Set<Object> set = SortedSet.class.isAssignableFrom(raw) ? new TreeSet<>() : new LinkedHashSet<>();
+      set.add(first);
+      return set;
+    }
+    return List.of(first);
+  }
+
+  Object scalar(Class<?> type) {
+    int number = 1 + random.nextInt(200);
+    return switch (type.getSimpleName().toLowerCase(Locale.ROOT)) {
+      case "boolean" -> random.nextBoolean();
+      case "int", "integer" -> number;
+      case "long" -> number * 1_000_003L;
+      case "double" -> number / 8.0;
+      case "string" -> "é" + number;
+      case "bytes" -> Bytes.wrap(new byte[] {0, (byte) number});
+      case "uuid" -> new UUID(number, -number);
+      case "duration" -> Duration.ofMillis(number * 1_001L);
+      case "instant" -> Instant.ofEpochMilli(number * 1_000_000_007L);
+      default -> throw new IllegalArgumentException("no sample of " + type);
+    };
+  }
+
+  boolean isNew(Object choice) {
+    return !shown.contains(choice) && !added.contains(choice);
+  }
+
+  <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  /** A record is an object that starts with its name, and a map is a list of keys and values. */
+  JsonNode describe(Object value) throws Exception {
+    if (value instanceof Record) {
+      var node = JSON.createObjectNode().put("", value.getClass().getSimpleName());
+      for (RecordComponent component : value.getClass().getRecordComponents()) {
+        var field = value.getClass().getDeclaredField(component.getName());
+        field.setAccessible(true);
+        node.set(component.getName(), describe(field.get(value)));
+      }
+      return node;
+    }
+    if (value instanceof Map<?, ?> map) {
+      return describe(Stream.concat(map.keySet().stream(), map.values().stream()).toList());
+    }
+    if (value instanceof Collection<?> items) {
+      var node = JSON.createArrayNode();
+      for (Object item : items) {
+        node.add(describe(item));
+      }
+      return node;
+    }
+    return JSON.valueToTree(
+        switch (value) {
+          case null -> null;
+          case Enum<?> constant -> constant.name();
+          case Bytes bytes -> HexFormat.of().formatHex(bytes.array());
+          default -> value.toString();
+        });
+  }
+}
