@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,12 @@ public interface Batch {
   void putMeta(Bytes key, Bytes value);
 
   void deleteMeta(Bytes key);
+
+  /** Sets entries of a scratch, and makes the scratch if it is new. The caller picks the id. */
+  void putScratch(long scratch, Iterable<Map.Entry<Bytes, Bytes>> entries);
+
+  /** Removes a whole scratch in constant time. Its disk is freed in the background. */
+  void dropScratch(long scratch);
 
   /** Adds to the change log. Positions must be contiguous, unless the log is empty. */
   void appendLog(long position, long epochMillis, Bytes entry);

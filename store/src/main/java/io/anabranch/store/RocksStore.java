@@ -157,7 +157,7 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
-  public void spillEnded() {
+  public void leftGarbage() {
     spilledBytes = 0;
     sweeper.request();
   }
@@ -243,6 +243,11 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public RowCursor scanMeta(KeyRange range) {
     return latest().scanMeta(range);
+  }
+
+  @Override
+  public @Nullable ScratchReader scratch(long id) {
+    return latest().scratch(id);
   }
 
   private StoreReader latest() {

@@ -13,4 +13,7 @@ public interface StoreReader {
   @Nullable Bytes meta(Bytes key);
 
   RowCursor scanMeta(KeyRange range);
+
+  /** Returns a scratch, or null if nothing has been put in it. */
+  @Nullable ScratchReader scratch(long id);
 }

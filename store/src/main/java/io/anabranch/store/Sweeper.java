@@ -12,6 +12,7 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Ledger;
+import io.anabranch.store.tree.Scratches;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -90,6 +91,9 @@ final class Sweeper {
     Set<Long> families = rocks.families().settled();
     Set<Space> used = ledger.shape().usedSpaces();
     ledger.staging().trees().values().forEach(spaces -> used.addAll(spaces.all()));
+    try (View view = rocks.view()) {
+      used.addAll(Scratches.spaces(view));
+    }
     Census census =
         new Census(
             families,

@@ -2,11 +2,11 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
-import io.anabranch.branching.read.MappedCursor;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.store.StoreReader;

@@ -1,11 +1,11 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.branching.read.JoinedCursor;
-import io.anabranch.branching.read.MappedCursor;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.row.JoinedCursor;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;

@@ -9,6 +9,7 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;

@@ -1,7 +1,7 @@
 package io.anabranch.branching.verify;
 
 import io.anabranch.base.Scheduler;
-import io.anabranch.branching.read.JoinedCursor;
+import io.anabranch.model.row.JoinedCursor;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Table;
 import java.util.function.Consumer;

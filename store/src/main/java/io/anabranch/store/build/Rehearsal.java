@@ -194,7 +194,7 @@ public final class Rehearsal implements AutoCloseable {
     public void spilled(long bytes) {}
 
     @Override
-    public void spillEnded() {}
+    public void leftGarbage() {}
 
     @Override
     public void reshaped(boolean leftGarbage) {}

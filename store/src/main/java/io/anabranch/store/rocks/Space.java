@@ -28,6 +28,7 @@ public record Space(long family, long slot) {
   public static final Space BUILDS = new Space(RECORDS_FAMILY, 5);
   public static final Space STAGED = new Space(RECORDS_FAMILY, 6);
   public static final Space EFFORTS = new Space(RECORDS_FAMILY, 7);
+  public static final Space SCRATCHES = new Space(RECORDS_FAMILY, 8);
   public static final Space LOG = new Space(LOG_FAMILY, 0);
 
   /** Lower slots are kept for fixed spaces like those above. */

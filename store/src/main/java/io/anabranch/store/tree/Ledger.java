@@ -33,8 +33,8 @@ public final class Ledger {
     /** A step that is still open moved writes into the write buffers. */
     void spilled(long bytes);
 
-    /** A step that had spilled is visible, and what it kept to undo its writes is garbage. */
-    void spillEnded();
+    /** A step dropped a scratch, or no longer needs what it kept to undo its early writes. */
+    void leftGarbage();
 
     /** The shape changed, and perhaps left spaces that nothing uses. */
     void reshaped(boolean leftGarbage);
@@ -198,6 +198,8 @@ public final class Ledger {
     private ChangeLog log = header.log();
     private @Nullable Consumer<ShapeEditor> edit;
 
+    private boolean droppedScratch;
+
     private Step() {}
 
     @Override
@@ -234,6 +236,20 @@ public final class Ledger {
     public void deleteMeta(Bytes key) {
       requireOpen();
       writer.writes().set(Space.META, key, null);
+    }
+
+    @Override
+    public void putScratch(long scratch, Iterable<Map.Entry<Bytes, Bytes>> entries) {
+      requireOpen();
+      Space space = Scratches.open(writer, scratch);
+      entries.forEach(entry -> writer.writes().set(space, entry.getKey(), entry.getValue()));
+    }
+
+    @Override
+    public void dropScratch(long scratch) {
+      requireOpen();
+      writer.writes().set(Space.SCRATCHES, Scratches.key(scratch), null);
+      droppedScratch = true;
     }
 
     @Override
@@ -294,8 +310,8 @@ public final class Ledger {
       long bytes = writer.commit();
       header = next;
       listener.written(bytes);
-      if (spilled) {
-        listener.spillEnded();
+      if (spilled || droppedScratch) {
+        listener.leftGarbage();
       }
     }
 

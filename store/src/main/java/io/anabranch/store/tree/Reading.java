@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.FreezeId;
+import io.anabranch.store.ScratchReader;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
@@ -61,6 +62,12 @@ public final class Reading implements Snapshot {
   }
 
   @Override
+  public @Nullable ScratchReader scratch(long id) {
+    Bytes record = read(Space.SCRATCHES, Scratches.key(id));
+    return record == null ? null : new Live(Scratches.decode(record));
+  }
+
+  @Override
   public void close() {
     if (view != null) {
       view.close();
@@ -79,7 +86,7 @@ public final class Reading implements Snapshot {
     return new Cursor(open.apply(own), own);
   }
 
-  private final class Live implements StoredTree.Part {
+  private final class Live implements StoredTree.Part, ScratchReader {
     private final Space space;
 
     Live(Space space) {
@@ -94,6 +101,11 @@ public final class Reading implements Snapshot {
     @Override
     public RowCursor scan(KeyRange range, SpaceScan.Order order) {
       return cursor(from -> from.scan(space, range, order));
+    }
+
+    @Override
+    public RowCursor scan(KeyRange range, boolean reverse) {
+      return scan(range, reverse ? SpaceScan.Order.REVERSE : SpaceScan.Order.FORWARD);
     }
 
     @Override

@@ -1,7 +1,6 @@
-package io.anabranch.branching.read;
+package io.anabranch.model.row;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.model.row.RowCursor;
 import org.jspecify.annotations.Nullable;
 
 /** Passes on another cursor's keys with other values, and skips those that are given none. */

@@ -1,7 +1,6 @@
-package io.anabranch.branching.read;
+package io.anabranch.model.row;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.model.row.RowCursor;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 

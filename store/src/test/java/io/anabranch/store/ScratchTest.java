@@ -1,0 +1,39 @@
+package io.anabranch.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ScratchTest {
+  private static final Bytes KEY = Bytes.utf8("key");
+
+  @TempDir Path folder;
+
+  @Test
+  void aScratchOutlivesASweepAndACrashAndADroppedOneStaysInItsSnapshots() {
+    try (var replica = new Replica(folder.resolve("store"))) {
+      replica.apply(batch -> batch.putScratch(1, Map.of(KEY, Bytes.utf8("one")).entrySet()));
+      replica.apply(batch -> batch.putScratch(2, Map.of(KEY, Bytes.utf8("two")).entrySet()));
+      var swept = new AtomicBoolean();
+      Failpoints.listen(name -> swept.compareAndSet(false, name.equals("store.sweep")));
+      try (Snapshot earlier = replica.ask(Store::snapshot)) {
+        replica.apply(batch -> batch.dropScratch(1));
+        assertThat(replica.ask(store -> store.scratch(1) == null).booleanValue()).isTrue();
+        assertThat(earlier.scratch(1).get(KEY)).isEqualTo(Bytes.utf8("one"));
+      }
+      Replica.until(swept::get);
+      replica.truncate();
+      replica.crash();
+      Bytes kept = replica.ask(store -> store.scratch(2).get(KEY));
+      assertThat(kept).isEqualTo(Bytes.utf8("two"));
+    } finally {
+      Failpoints.listen(null);
+    }
+  }
+}
