@@ -182,6 +182,8 @@ public enum SqlState {
   CANNOT_CONNECT_NOW("57P03"),
   @WireTag(0xa42f30)
   IO_ERROR("58030"),
+  @WireTag(0x072000)
+  SNAPSHOT_TOO_OLD("72000"),
   @WireTag(0x0ace69)
   INTERNAL_ERROR("XX000"),
   @WireTag(0xa3d26d)

@@ -9,6 +9,7 @@ import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
 import io.anabranch.branching.feed.SeedCopier;
+import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
@@ -26,7 +27,9 @@ import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +86,18 @@ public final class BranchRole implements ShardRole {
   public @Nullable Database database(DatabaseId id) {
     Branch branch = data().branch(id);
     return branch == null ? null : new BranchDatabase(branch);
+  }
+
+  @Override
+  public Map<DatabaseId, Database> databases() {
+    var databases = new HashMap<DatabaseId, Database>();
+    for (BranchEntry entry : data().entries()) {
+      Database database = database(entry.id());
+      if (database != null) {
+        databases.put(entry.id(), database);
+      }
+    }
+    return databases;
   }
 
   @Override

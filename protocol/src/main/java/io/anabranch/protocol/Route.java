@@ -56,7 +56,11 @@ final class Route implements Scout.Listener {
     this.lapsedNanos = nextSurveyNanos;
   }
 
-  synchronized NodeId leader() {
+  synchronized List<NodeId> replicas() {
+    return replicas;
+  }
+
+  NodeId leader() {
     return way.leader();
   }
 

@@ -114,6 +114,14 @@ public final class Router {
                 : CompletableFuture.failedFuture(failure));
   }
 
+  /** Sends a request once to each replica of a shard, and waits for no answer. */
+  public void tellReplicas(int shard, Request<?> request, Duration patience) {
+    routes
+        .get(shard)
+        .replicas()
+        .forEach(replica -> transport.call(replica, shard, request, patience));
+  }
+
   /** Sends a request to every shard. The answers are in shard order. */
   public <R> CompletableFuture<List<R>> callAll(Request<R> request, Duration patience) {
     List<CompletableFuture<R>> calls =

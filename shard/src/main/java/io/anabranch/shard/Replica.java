@@ -24,6 +24,7 @@ import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.shard.state.Versions;
 import io.anabranch.shard.term.DiskWatch;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
@@ -54,6 +55,7 @@ final class Replica implements ShardHost, LocalShard {
   private final List<NodeId> peers;
   private final ShardState state = new ShardState();
   private final TreeDigests digests = new TreeDigests();
+  private final Versions versions = new Versions();
   private final ShardMachine machine;
   private final DiskWatch disks;
   private final Standings standings;
@@ -93,9 +95,10 @@ final class Replica implements ShardHost, LocalShard {
   /** Runs on the loop, so that nothing else meets a replica that is half made. */
   void start(Function<ShardHost, ShardRole> roles, RaftOpener opener) {
     role = roles.apply(this);
-    applier = new Applier(state, role, digests);
+    applier = new Applier(state, role, digests, versions);
     load();
     watchDisk();
+    expireVersions();
     var raftConfig =
         new RaftConfig(
             config.folder().resolve("raft"),
@@ -122,7 +125,13 @@ final class Replica implements ShardHost, LocalShard {
     loop.schedule(DISK_WATCH_INTERVAL, this::watchDisk);
   }
 
+  private void expireVersions() {
+    versions.tick(disks.isShort());
+    loop.schedule(Versions.TICK, this::expireVersions);
+  }
+
   void load() {
+    versions.clear();
     store.onProgress(this::treesChanged);
     state.load(store);
     role().load();
@@ -209,6 +218,11 @@ final class Replica implements ShardHost, LocalShard {
 
   Cursors cursors() {
     return cursors;
+  }
+
+  @Override
+  public Versions versions() {
+    return versions;
   }
 
   @Override

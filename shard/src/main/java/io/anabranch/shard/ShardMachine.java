@@ -91,6 +91,10 @@ final class ShardMachine implements StateMachine<Long> {
     long lastIndex = 0;
     for (Command logged : commands) {
       ShardCommand command = decode(logged.data());
+      if (command instanceof ShardCommand.Advance && shared != null) {
+        shared.commit(lastIndex);
+        shared = null;
+      }
       if (command instanceof Transactional) {
         shared = shared == null ? store.batch() : shared;
         results.add(replica.applier().apply(store, shared, logged.index(), command));

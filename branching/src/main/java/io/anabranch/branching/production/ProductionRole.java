@@ -16,6 +16,8 @@ import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,11 @@ public final class ProductionRole implements ShardRole {
   @Override
   public @Nullable Database database(DatabaseId id) {
     return id.equals(DatabaseId.PRODUCTION) ? new ProductionDatabase(data().tables()) : null;
+  }
+
+  @Override
+  public Map<DatabaseId, Database> databases() {
+    return Map.of(DatabaseId.PRODUCTION, Objects.requireNonNull(database(DatabaseId.PRODUCTION)));
   }
 
   @Override

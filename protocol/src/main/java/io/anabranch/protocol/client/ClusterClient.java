@@ -1,6 +1,7 @@
 package io.anabranch.protocol.client;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ContiguousSet;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -16,7 +17,9 @@ import io.anabranch.protocol.sql.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,6 +40,7 @@ public final class ClusterClient {
   private final Slots slots;
   private final KeepAlives keepAlives;
   private final AtomicLong cutId = new AtomicLong();
+  private final AtomicLong stamp = new AtomicLong();
   private final AtomicLongArray logIndexes;
   private final AtomicLongArray staleAtNanos;
   private final Map<DatabaseId, DatabaseClient> databases =
@@ -59,6 +63,10 @@ public final class ClusterClient {
 
   public int shardCount() {
     return router.shardCount();
+  }
+
+  Set<Integer> shards() {
+    return ContiguousSet.closedOpen(0, shardCount());
   }
 
   public DatabaseClient database(DatabaseId id) {
@@ -112,15 +120,32 @@ public final class ClusterClient {
     if (scheduler.nanos() - staleAtNanos.get(shard) >= 0) {
       saw(shard, await(router.call(shard, new ReadSeen())));
     }
-    return new Seen(cutId.get(), logIndexes.get(shard));
+    return new Seen(cutId.get(), logIndexes.get(shard), stamp.get());
   }
 
   void saw(int shard, Seen seen) {
     if (seen.cutId() > cutId.get()) {
       cutId.accumulateAndGet(seen.cutId(), Math::max);
     }
+    sawStamp(seen.stamp());
     logIndexes.accumulateAndGet(shard, seen.logIndex(), Math::max);
     staleAtNanos.set(shard, scheduler.nanos() + SEEN_LIFE.toNanos());
+  }
+
+  /** Makes this gateway's later commits come after all that has this stamp or a lower one. */
+  void sawStamp(long seen) {
+    if (seen > stamp.get()) {
+      stamp.accumulateAndGet(seen, Math::max);
+    }
+  }
+
+  /** Waits until the calls have ended, in whatever way, or the time is up. */
+  <R> void awaitAtMost(Duration limit, List<CompletableFuture<R>> calls) {
+    if (!calls.isEmpty()) {
+      CompletableFuture<Void> timer = scheduler.after(limit);
+      scheduler.await(CompletableFuture.anyOf(Futures.successes(calls), timer));
+      timer.cancel(false);
+    }
   }
 
   Router router() {

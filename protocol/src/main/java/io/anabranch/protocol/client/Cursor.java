@@ -8,6 +8,7 @@ import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.CloseCursor;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
+import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ final class Cursor {
   private final ClusterClient cluster;
   private final int shard;
   private final Step step;
+  private final CompletableFuture<Queried> first;
   private CompletableFuture<Reply> ahead;
   private int pageNumber;
   private @Nullable NodeId openAt;
@@ -32,7 +34,13 @@ final class Cursor {
     this.cluster = session.cluster();
     this.shard = shard;
     this.step = query.step();
-    this.ahead = cluster.router().call(shard, query).thenCompose(this::received);
+    this.first = cluster.router().call(shard, query);
+    this.ahead = first.thenCompose(queried -> received(queried.reply()));
+  }
+
+  /** Waits for the first page, and returns a stamp that shows all that the query reads. */
+  long stamp() {
+    return cluster.await(first).stamp();
   }
 
   /** Waits for the next page. */

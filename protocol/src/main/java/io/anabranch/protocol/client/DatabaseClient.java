@@ -72,7 +72,7 @@ public final class DatabaseClient {
     };
   }
 
-  private synchronized Schema learn(Schema shown) {
+  synchronized Schema learn(Schema shown) {
     Schema cached = schema;
     if (cached != null && cached.version() >= shown.version()) {
       return cached;

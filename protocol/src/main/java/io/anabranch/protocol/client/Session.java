@@ -2,11 +2,14 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
@@ -20,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +42,9 @@ public final class Session {
   /** How often a statement is run, if shards keep losing it with their leaders. */
   private static final int TRIES = 5;
 
+  /** One instant of a whole database, and its schema then. Close the point to let it go. */
+  public record Snapshot(Schema schema, ReadPoint point) {}
+
   private final ClusterClient cluster;
   private final DatabaseClient database;
   private final Cancellation cancellation;
@@ -51,6 +59,11 @@ public final class Session {
 
   /** Runs a statement on the given shards, and commits it on all or none. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards) {
+    return execute(plan, shards, null);
+  }
+
+  /** Like {@link #execute(Plan, Map)}, but a query reads as of the point, if there is one. */
+  public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
     if (plan.operation().locks() && shards.size() == 1) {
       cancellation.check();
       var only = shards.entrySet().iterator().next();
@@ -58,12 +71,53 @@ public final class Session {
     }
     for (int tries = 1; ; tries++) {
       try {
-        return executeOnce(plan, shards);
+        return executeOnce(plan, shards, point);
       } catch (SqlException e) {
-        if (e.state() != SqlState.SERIALIZATION_FAILURE || tries == TRIES) {
+        boolean mayPass =
+            e.state() == SqlState.SERIALIZATION_FAILURE || (point == null && isTooOld(e));
+        if (!mayPass || tries == TRIES) {
           throw e;
         }
       }
+    }
+  }
+
+  /**
+   * Returns a point for the several reads of one statement.
+   *
+   * @param needed the shards that it is known to read
+   * @param mayReadAny whether what it reads first may lead it to any other
+   */
+  public ReadPoint readPoint(long schemaVersion, Set<Integer> needed, boolean mayReadAny) {
+    Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
+    return possible.size() == 1
+        ? ReadPoint.ofOneShard(cluster, possible.iterator().next())
+        : ReadPoint.ofShards(
+            cluster, needed, possible, _ -> new ReadStamp(database.id(), schemaVersion, null));
+  }
+
+  /** Returns the whole database as it is now, for any number of statements to read. */
+  public Snapshot snapshot() {
+    for (int tries = 1; ; tries++) {
+      cancellation.check();
+      Schema schema = database.schema();
+      ReadPoint point =
+          ReadPoint.ofShards(
+              cluster,
+              cluster.shards(),
+              cluster.shards(),
+              _ -> new ReadStamp(database.id(), schema.version(), null));
+      try {
+        if (point.fence(database, schema)) {
+          return new Snapshot(schema, point);
+        }
+      } catch (RuntimeException e) {
+        if (!isTooOld(e) || tries >= TRIES) {
+          point.close();
+          throw e;
+        }
+      }
+      point.close();
     }
   }
 
@@ -90,11 +144,11 @@ public final class Session {
     return lastCommit;
   }
 
-  private Result executeOnce(Plan plan, Map<Integer, Arguments> shards) {
+  private Result executeOnce(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
     cancellation.check();
     if (!plan.operation().locks()) {
       var step = new Step(cluster.slots().forQuery(), 0, 1, 0);
-      return query(plan, shards, shard -> step);
+      return query(plan, shards, point, shard -> step);
     }
     Transaction transaction = begin();
     try {
@@ -167,15 +221,53 @@ public final class Session {
     }
   }
 
-  /** Starts a read on every shard, and waits until each has accepted it. */
-  Result query(Plan plan, Map<Integer, Arguments> shards, IntFunction<Step> steps) {
+  /** Starts a read on every shard, as of one instant, and waits until each has accepted it. */
+  Result query(
+      Plan plan,
+      Map<Integer, Arguments> shards,
+      @Nullable ReadPoint point,
+      IntFunction<Step> steps) {
+    if (point != null || shards.size() <= 1) {
+      return openCursors(plan, shards, point, steps);
+    }
+    IntFunction<ReadStamp> request =
+        shard ->
+            new ReadStamp(
+                database.id(),
+                plan.schemaVersion(),
+                statement(plan, Objects.requireNonNull(shards.get(shard))));
+    try (var own = ReadPoint.ofShards(cluster, shards.keySet(), shards.keySet(), request)) {
+      return openCursors(plan, shards, own, steps);
+    }
+  }
+
+  private static boolean isTooOld(RuntimeException failure) {
+    return failure instanceof SqlException error && error.state() == SqlState.SNAPSHOT_TOO_OLD;
+  }
+
+  private Result openCursors(
+      Plan plan,
+      Map<Integer, Arguments> shards,
+      @Nullable ReadPoint point,
+      IntFunction<Step> steps) {
     var cursors = new ArrayList<Cursor>(shards.size());
-    new TreeMap<>(shards)
-        .forEach((shard, arguments) ->
-            cursors.add(
-                new Cursor(
-                    this, shard, new Query(steps.apply(shard), statement(plan, arguments)))));
     try {
+      new TreeMap<>(shards)
+          .forEach((shard, arguments) -> {
+            // A query of no keys is sent only to check the schema, and to any shard.
+            ReadAt at =
+                point == null || (arguments.isEmpty() && !point.covers(shard))
+                    ? null
+                    : point.on(shard);
+            Cursor cursor =
+                new Cursor(
+                    this, shard, new Query(steps.apply(shard), statement(plan, arguments), at));
+            cursors.add(cursor);
+            if (point != null && at != null && at.stamp() == ReadAt.NEWEST) {
+              point.choose(cursor.stamp());
+            }
+          });
+      cursors.forEach(cursor -> cluster.sawStamp(cursor.stamp()));
       return Result.streaming(plan, cursors);
     } catch (RuntimeException e) {
       cursors.forEach(Cursor::close);

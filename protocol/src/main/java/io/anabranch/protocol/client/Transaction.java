@@ -1,6 +1,5 @@
 package io.anabranch.protocol.client;
 
-import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
@@ -88,15 +87,24 @@ public final class Transaction {
     return start(plan, shards).await();
   }
 
+  /** Like {@link #execute(Plan, Map)}, but a query reads as of the point, if there is one. */
+  public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
+    return start(plan, shards, point).await();
+  }
+
   /** Sends a statement, so that the caller can prepare the next while it runs. */
   public Running start(Plan plan, Map<Integer, Arguments> shards) {
+    return start(plan, shards, null);
+  }
+
+  private Running start(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
     if (ended) {
       throw new IllegalStateException("the transaction has ended");
     }
     session.cancellation().check();
     int number = ++steps;
     if (!plan.operation().locks()) {
-      return () -> used(plan, session.query(plan, shards, shard -> step(shard, number)));
+      return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
     }
     TableId table = plan.operation().table();
     long firstVersion =
@@ -139,7 +147,7 @@ public final class Transaction {
         calls.add(cluster.router().call(shard, new Rewind(step(shard, number))));
       }
     });
-    awaitUndoing(calls);
+    cluster.awaitAtMost(UNDO_WAIT, calls);
   }
 
   /** Commits on every shard or none, and ends the transaction either way. */
@@ -213,7 +221,7 @@ public final class Transaction {
       calls.add(cluster.router().call(shard, new Rollback(id)));
       leave(shard);
     }
-    awaitUndoing(calls);
+    cluster.awaitAtMost(UNDO_WAIT, calls);
     if (outcomeKnown) {
       cluster.slots().giveBack(id);
     }
@@ -300,13 +308,5 @@ public final class Transaction {
   private void leave(int shard) {
     parts.remove(shard);
     cluster.keepAlives().remove(new KeepAlives.Place(shard, null), id);
-  }
-
-  private void awaitUndoing(List<CompletableFuture<Done>> calls) {
-    if (!calls.isEmpty()) {
-      CompletableFuture<Void> timer = cluster.scheduler().after(UNDO_WAIT);
-      cluster.scheduler().await(CompletableFuture.anyOf(Futures.successes(calls), timer));
-      timer.cancel(false);
-    }
   }
 }

@@ -38,6 +38,11 @@ public record Arguments(
     return new Arguments(parameters, environment, keys, ranges, rows, newLimit);
   }
 
+  /** Returns whether it names no key, range or row. */
+  public boolean isEmpty() {
+    return keys.isEmpty() && ranges.isEmpty() && rows.isEmpty();
+  }
+
   /** Returns whether a result of this many rows is all that was asked for. */
   public boolean satisfiedBy(long rowCount) {
     return limit != NO_LIMIT && rowCount >= limit;

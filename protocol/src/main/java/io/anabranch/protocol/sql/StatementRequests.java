@@ -59,8 +59,9 @@ public final class StatementRequests {
    *
    * @param cutId the newest cut on any shard; this shard marks it before it commits
    * @param logIndex an index of this shard's log from before the first copy of the request was sent
+   * @param stamp the newest stamp on any shard; this shard's commit gets no lower one
    */
-  public record Seen(long cutId, long logIndex) {}
+  public record Seen(long cutId, long logIndex, long stamp) {}
 
   /** Asks where a shard stands, for a gateway that has not heard from it lately. */
   public record ReadSeen() implements Request<Seen> {}
@@ -72,8 +73,16 @@ public final class StatementRequests {
    */
   public record Answer(Reply reply, long token, long lockWaitNanos, long position, Seen seen) {}
 
-  /** Reads without locks, from one snapshot. */
-  public record Query(Step step, Statement statement) implements Request<Reply> {}
+  /**
+   * Reads without locks, from one snapshot.
+   *
+   * @param at null for the newest rows, if this is all that the statement reads
+   */
+  public record Query(Step step, Statement statement, StampRequests.@Nullable ReadAt at)
+      implements Request<Queried> {}
+
+  /** A query's first page, and a stamp that shows all that is in it. */
+  public record Queried(Reply reply, long stamp) {}
 
   /** Reads a later page of a query, from the replica that gave the first, which is number 0. */
   public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {
@@ -157,6 +166,10 @@ public final class StatementRequests {
   public record CommitPair(Step step, Seen seen, int decider, Commit decision)
       implements Request<Committed> {}
 
-  /** The commit's position on each shard on which it wrote. */
-  public record Committed(SortedMap<Integer, Long> positions, Seen seen) {}
+  /**
+   * The commit's position on each shard on which it wrote.
+   *
+   * @param stamp the commit's stamp, as long as a participant may have yet to learn it
+   */
+  public record Committed(SortedMap<Integer, Long> positions, long stamp, Seen seen) {}
 }

@@ -75,7 +75,7 @@ public final class Coordinator {
                 .thenApply(elsewhere -> {
                   var positions = new TreeMap<>(elsewhere);
                   positions.putAll(decided.positions());
-                  return committed(positions);
+                  return committed(request.step().transaction(), positions);
                 }));
   }
 
@@ -84,6 +84,7 @@ public final class Coordinator {
    * tick makes sure that it did.
    */
   public CompletableFuture<Committed> decide(PeerRequests.Decide request) {
+    term.stamps().raiseTo(request.stamp());
     try {
       return decideOnce(request.commit(), List.of());
     } catch (SqlException refusal) {
@@ -97,7 +98,7 @@ public final class Coordinator {
   }
 
   private CompletableFuture<Committed> decideOnce(Commit request, List<Participant> unprepared) {
-    cuts.observe(request.seen().cutId());
+    cuts.observe(request.seen());
     TransactionId id = request.step().transaction();
     ShardTransaction known = transactions.find(id);
     CompletableFuture<Committed> answer = known == null ? null : known.answers().commit();
@@ -106,7 +107,7 @@ public final class Coordinator {
     }
     Receipt receipt = term.state().receiptOf(id);
     if (receipt != null) {
-      return CompletableFuture.completedFuture(committedHere(receipt.position()));
+      return CompletableFuture.completedFuture(committedHere(id, receipt.position()));
     }
     if (known == null) {
       requireRemembered(term, id, request.seen(), request.repeated());
@@ -173,7 +174,7 @@ public final class Coordinator {
         .whenComplete((_, failure) -> {
           if (failure != null && Futures.cause(failure) instanceof SqlException reason) {
             transactions.refuse(transaction, reason);
-            var abort = new Conclude(transaction.id(), false, 0);
+            var abort = Conclude.abort(transaction.id());
             transactions
                 .saves()
                 .settled()
@@ -184,7 +185,7 @@ public final class Coordinator {
           if (!others.isEmpty()) {
             Failpoints.reach("commit.decided");
           }
-          return committedHere(position);
+          return committedHere(transaction.id(), position);
         });
   }
 
@@ -200,10 +201,13 @@ public final class Coordinator {
                         participant.shard(),
                         new PeerRequests.Prepare(participant.step(), term.shard().shard()),
                         patience)
+                    .thenAccept(lowest -> term.stamps().raiseTo(lowest.value()))
                     .whenComplete((_, failure) -> {
                       if (failure != null) {
                         outcome.completeExceptionally(
-                            failure instanceof SqlException ? failure : Transactions.lost());
+                            Futures.cause(failure) instanceof SqlException refusal
+                                ? refusal
+                                : Transactions.lost());
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new);
@@ -215,13 +219,13 @@ public final class Coordinator {
     return request.others().stream().map(Participant::shard).toList();
   }
 
-  private Committed committedHere(long position) {
-    return committed(new TreeMap<>(Map.of(term.shard().shard(), position)));
+  private Committed committedHere(TransactionId id, long position) {
+    return committed(id, new TreeMap<>(Map.of(term.shard().shard(), position)));
   }
 
-  private Committed committed(SortedMap<Integer, Long> positions) {
+  private Committed committed(TransactionId id, SortedMap<Integer, Long> positions) {
     positions.values().removeIf(position -> position == StatementRequests.NO_POSITION);
-    return new Committed(positions, cuts.seen());
+    return new Committed(positions, term.state().stampOf(id), cuts.seen());
   }
 
   private CompletableFuture<SortedMap<Integer, Long>> conclude(
@@ -233,7 +237,7 @@ public final class Coordinator {
         id,
         _ -> {
           var positions = new TreeMap<Integer, Long>();
-          var request = new Conclude(id, true, cuts.seen().cutId());
+          var request = new Conclude(id, true, cuts.seen().cutId(), term.state().stampOf(id));
           CompletableFuture<?>[] calls =
               others.stream()
                   .map(shard ->

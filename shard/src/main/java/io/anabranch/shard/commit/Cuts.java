@@ -30,7 +30,8 @@ public final class Cuts {
   }
 
   public StatementRequests.Seen seen() {
-    return new StatementRequests.Seen(newestMarked, term.shard().store().appliedIndex());
+    return new StatementRequests.Seen(
+        newestMarked, term.shard().store().appliedIndex(), term.stamps().current());
   }
 
   /** Returns the end of the hold that stands, or null if none does. */
@@ -65,6 +66,12 @@ public final class Cuts {
       started.complete(null);
     });
     return started;
+  }
+
+  /** Makes whatever is logged next come after all that a gateway has seen. */
+  public void observe(StatementRequests.Seen seen) {
+    observe(seen.cutId());
+    term.stamps().raiseTo(seen.stamp());
   }
 
   /** Logs a cut's marker if it is newer than any here, so that it precedes whatever comes next. */

@@ -38,7 +38,7 @@ public final class PairCommit {
   }
 
   public CompletableFuture<Committed> commit(CommitPair request) {
-    cuts.observe(request.seen().cutId());
+    cuts.observe(request.seen());
     TransactionId id = request.step().transaction();
     ShardTransaction known = transactions.find(id);
     if (known == null) {
@@ -68,13 +68,16 @@ public final class PairCommit {
    */
   private CompletableFuture<Committed> decide(CommitPair request, boolean first) {
     Commit decision = request.decision();
+    long stamp = term.state().stamp();
     // Giving up early leaves the time to tell the gateway that nothing was committed.
     return term.onLoop(
             term.shard()
                 .router()
                 .callWith(
                     request.decider(),
-                    again -> new PeerRequests.Decide(again || !first ? decision.again() : decision),
+                    again ->
+                        new PeerRequests.Decide(
+                            again || !first ? decision.again() : decision, stamp),
                     decision.patience().dividedBy(2)))
         .exceptionallyCompose(failure -> undecided(request, first, Futures.cause(failure)))
         .thenCompose(decided -> apply(request.step().transaction(), decided));
@@ -82,13 +85,13 @@ public final class PairCommit {
 
   private CompletableFuture<Committed> apply(TransactionId id, Committed decided) {
     return participation
-        .conclude(new Conclude(id, true, decided.seen().cutId()))
+        .conclude(new Conclude(id, true, decided.seen().cutId(), decided.stamp()))
         .thenApply(position -> {
           var positions = new TreeMap<>(decided.positions());
           if (position.value() != StatementRequests.NO_POSITION) {
             positions.put(term.shard().shard(), position.value());
           }
-          return new Committed(positions, cuts.seen());
+          return new Committed(positions, decided.stamp(), cuts.seen());
         });
   }
 
@@ -103,7 +106,7 @@ public final class PairCommit {
     }
     if (first && failure instanceof CallException.NotDelivered) {
       return participation
-          .conclude(new Conclude(id, false, 0))
+          .conclude(Conclude.abort(id))
           .thenCompose(_ -> CompletableFuture.failedFuture(Transactions.lost()));
     }
     throw new CallException.OutcomeUnknown(

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.sql.StampRequests.Stamp;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.Prepared;
@@ -39,7 +40,12 @@ public final class Participation {
     this.cuts = cuts;
   }
 
-  public CompletableFuture<Done> prepare(PeerRequests.Prepare request) {
+  public CompletableFuture<Stamp> prepare(PeerRequests.Prepare request) {
+    // A read at a lower stamp may have been fenced before the prepare, and would then miss it.
+    return prepareOnce(request).thenApply(_ -> new Stamp(term.state().stamp()));
+  }
+
+  private CompletableFuture<Done> prepareOnce(PeerRequests.Prepare request) {
     ShardTransaction known = transactions.find(request.step().transaction());
     CompletableFuture<Done> answer = known == null ? null : known.answers().prepare();
     if (answer != null) {
@@ -64,13 +70,16 @@ public final class Participation {
 
   public CompletableFuture<Position> conclude(Conclude request) {
     cuts.observe(request.cutId());
+    term.stamps().raiseTo(request.stamp());
     TransactionId id = request.transaction();
     ShardTransaction transaction = transactions.find(id);
     CompletableFuture<?> applied;
     if (transaction != null && transaction.stage() == ShardTransaction.Stage.LOGGED) {
       Failpoints.reach("commit.concluding");
       applied =
-          term.propose(new ShardCommand.Conclude(id, request.commit(), term.epochMillis()))
+          term.propose(
+                  new ShardCommand.Conclude(
+                      id, request.commit(), term.epochMillis(), request.stamp()))
               .thenRun(() -> transactions.end(transaction));
     } else {
       if (transaction != null && !request.commit()) {
@@ -101,7 +110,7 @@ public final class Participation {
     return term.call(decider, new PeerRequests.Inquire(id), Router.PATIENCE)
         .thenCompose(verdict ->
             verdict == Verdict.ABORTED
-                ? conclude(new Conclude(id, false, 0))
+                ? conclude(Conclude.abort(id))
                 : CompletableFuture.completedFuture(null))
         .exceptionally(_ -> null);
   }

@@ -1,6 +1,8 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
@@ -9,8 +11,10 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
+import io.anabranch.store.StoreReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Serves reads that take no locks, up to their first page. */
 public final class Queries {
@@ -29,8 +33,11 @@ public final class Queries {
     this.cursors = cursors;
   }
 
-  public CompletableFuture<Reply> query(Query query) {
-    return term.confirm().thenCompose(_ -> run(query, false));
+  /** Reads the newest rows. */
+  public CompletableFuture<Queried> query(Query query) {
+    return term.confirm()
+        .thenCompose(_ -> run(query, false))
+        .thenApply(reply -> new Queried(reply, term.stamps().current()));
   }
 
   private CompletableFuture<Reply> run(Query query, boolean waitedForPrepared) {
@@ -45,11 +52,7 @@ public final class Queries {
     if (database.schema().version() != statement.schemaVersion()) {
       return CompletableFuture.completedFuture(new Reply.Stale(database.schema()));
     }
-    var compiled =
-        (Compiler.OnTable)
-            transactions
-                .compiler()
-                .compile(statement.database(), database.schema(), statement.plan());
+    Compiler.OnTable compiled = compile(statement, database.schema());
     if (!waitedForPrepared) {
       CompletableFuture<Void> prepared =
           transactions.preparedWrites(statement, compiled.plan().source());
@@ -57,10 +60,27 @@ public final class Queries {
         return prepared.thenCompose(_ -> run(query, true));
       }
     }
-    boolean misfits = database.hasMisfits(compiled.rules().table().id(), term.shard().store());
+    return firstPage(
+        query, compiled, transaction, reads.present(statement.database()), term.shard().store());
+  }
+
+  Compiler.OnTable compile(Statement statement, Schema schema) {
+    return (Compiler.OnTable)
+        transactions.compiler().compile(statement.database(), schema, statement.plan());
+  }
+
+  /** Starts to read a view, whose rows are those of the store for as long as this task runs. */
+  CompletableFuture<Reply> firstPage(
+      Query query,
+      Compiler.OnTable compiled,
+      @Nullable ShardTransaction transaction,
+      View view,
+      StoreReader store) {
+    Statement statement = query.statement();
+    boolean misfits = view.database().hasMisfits(compiled.rules().table().id(), store);
     if (statement.arguments().ranges().isEmpty()
         && statement.arguments().keys().size() <= KEYS_READ_ON_LOOP) {
-      try (Scan scan = reads.scanHere(statement, compiled, transaction)) {
+      try (Scan scan = reads.scanOf(view, store, statement, compiled, transaction)) {
         Scan.Slice slice = scan.next(term::nanos);
         if (!slice.more()) {
           return CompletableFuture.completedFuture(
@@ -68,6 +88,7 @@ public final class Queries {
         }
       }
     }
-    return cursors.open(query.step(), () -> reads.scan(statement, compiled, transaction), misfits);
+    return cursors.open(
+        query.step(), () -> reads.scan(view, statement, compiled, transaction), misfits);
   }
 }

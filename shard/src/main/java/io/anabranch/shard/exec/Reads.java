@@ -1,8 +1,10 @@
 package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
@@ -15,7 +17,9 @@ import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
 import io.anabranch.store.StoreReader;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -56,38 +60,45 @@ public final class Reads {
     return Retranslation.ifNeeded(term, transactions, transaction);
   }
 
-  /** Starts a scan that reads the store directly, and so must finish within this task. */
-  Scan scanHere(
-      Statement statement, Compiler.OnTable compiled, @Nullable ShardTransaction transaction) {
-    return scanOf(term.shard().store(), statement, compiled, transaction);
+  /** Returns the newest committed rows. */
+  View present(DatabaseId database) {
+    return new View(term.database(database), term.shard().store()::snapshot, List.of());
   }
 
   BackgroundScan scan(
-      Statement statement, Compiler.OnTable compiled, @Nullable ShardTransaction transaction) {
+      View view,
+      Statement statement,
+      Compiler.OnTable compiled,
+      @Nullable ShardTransaction transaction) {
     return scans.open(
-        statement.database(), snapshot -> scanOf(snapshot, statement, compiled, transaction));
+        statement.database(),
+        view.snapshot(),
+        snapshot -> scanOf(view, snapshot, statement, compiled, transaction));
   }
 
-  private Scan scanOf(
+  /** Starts a scan of the view's store. Unless that is a snapshot, it must end within this task. */
+  Scan scanOf(
+      View view,
       StoreReader store,
       Statement statement,
       Compiler.OnTable compiled,
       @Nullable ShardTransaction transaction) {
     TableId table = compiled.rules().table().id();
-    OwnRows own =
-        transaction == null
-            ? OwnRows.NONE
-            : ownRows(transaction.writes().of(table), compiled, statement.arguments());
+    NavigableMap<Bytes, WriteSet.Write> writes =
+        transaction == null ? Collections.emptyNavigableMap() : transaction.writes().of(table);
     return new Scan(
         compiled.plan(),
         statement.arguments(),
-        term.database(statement.database()).table(table, store),
-        own);
+        view.database().table(table, store),
+        ownRows(writes, view.concluded(), compiled, statement.arguments()));
   }
 
   private static OwnRows ownRows(
-      NavigableMap<Bytes, WriteSet.Write> writes, Compiler.OnTable compiled, Arguments arguments) {
-    if (writes.isEmpty()) {
+      NavigableMap<Bytes, WriteSet.Write> writes,
+      List<RowChange> concluded,
+      Compiler.OnTable compiled,
+      Arguments arguments) {
+    if (writes.isEmpty() && concluded.isEmpty()) {
       return OwnRows.NONE;
     }
     IndexId index = arguments.keys().isEmpty() ? compiled.plan().source().index() : null;
@@ -99,11 +110,10 @@ public final class Reads {
                 arguments.ranges().stream()
                     .flatMap(range -> OwnRows.within(writes, range).values().stream()));
     var own = new OwnRows(new HashSet<>(), new TreeMap<>());
-    met.map(WriteSet.Write::change)
+    Stream.concat(met.map(WriteSet.Write::change), concluded.stream())
         .forEach(change -> {
-          own.written().add(change.key());
           Bytes row = change.after();
-          if (row != null) {
+          if (own.written().add(change.key()) && row != null) {
             Bytes place =
                 index == null ? change.key() : compiled.rules().entry(index, change.key(), row);
             if (place != null) {

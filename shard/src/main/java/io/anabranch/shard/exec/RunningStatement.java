@@ -156,7 +156,8 @@ final class RunningStatement implements ShardTransaction.Running {
                     ? arguments.keys().reversed()
                     : arguments.keys());
           } else {
-            scan = reads.scan(statement, compiled, transaction);
+            scan =
+                reads.scan(reads.present(statement.database()), statement, compiled, transaction);
             take(List.of());
           }
         });

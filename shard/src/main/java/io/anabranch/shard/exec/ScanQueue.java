@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs scans off the loop. Each database has few slices running at once and the others take turns,
@@ -38,8 +39,9 @@ public final class ScanQueue {
     this.shard = shard;
   }
 
-  /** Starts a scan of a snapshot taken now. */
-  BackgroundScan open(DatabaseId database, Function<StoreReader, Scan> scanOf) {
+  /** Starts a scan of a snapshot, which it opens and later closes. */
+  BackgroundScan open(
+      DatabaseId database, Supplier<Snapshot> rows, Function<StoreReader, Scan> scanOf) {
     if (open.count(database) >= MAX_OPEN_PER_DATABASE) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -48,7 +50,7 @@ public final class ScanQueue {
               + " open scans on shard "
               + shard.shard());
     }
-    Snapshot snapshot = shard.store().snapshot();
+    Snapshot snapshot = rows.get();
     try {
       var scan = new BackgroundScan(this, database, snapshot, scanOf.apply(snapshot));
       open.add(database);

@@ -56,7 +56,7 @@ public final class Statements {
   }
 
   public CompletableFuture<Answer> autocommit(Autocommit request) {
-    cuts.observe(request.seen().cutId());
+    cuts.observe(request.seen());
     TransactionId id = request.transaction();
     ShardTransaction running = transactions.find(id);
     if (running != null) {

@@ -12,6 +12,7 @@ import io.anabranch.shard.commit.PairCommit;
 import io.anabranch.shard.commit.Participation;
 import io.anabranch.shard.commit.PressureMeter;
 import io.anabranch.shard.exec.Cursors;
+import io.anabranch.shard.exec.PastQueries;
 import io.anabranch.shard.exec.Queries;
 import io.anabranch.shard.exec.Reads;
 import io.anabranch.shard.exec.ScanQueue;
@@ -50,6 +51,7 @@ public final class Leader {
   final Gates gates;
   final Cuts cuts;
   final Queries queries;
+  final PastQueries pastQueries;
   final Statements statements;
   final Coordinator coordinator;
   final Participation participation;
@@ -75,6 +77,7 @@ public final class Leader {
     survey = new ReplicaSurvey(term);
     var reads = new Reads(term, transactions, gates, scans);
     queries = new Queries(term, transactions, reads, cursors);
+    pastQueries = new PastQueries(term, transactions, gates, reads, queries);
     var committer = new Committer(term, transactions, gates, cuts, pressure);
     succession = new Succession(term, transactions);
     statements = new Statements(term, transactions, reads, committer, cuts, succession);

@@ -12,6 +12,7 @@ import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
 import io.anabranch.shard.failover.Introductions;
@@ -68,7 +69,18 @@ public final class LeaderEndpoints {
     serve(
         StatementRequests.Query.class,
         gateways,
-        (leader, request) -> leader.queries.query(request));
+        (leader, request) ->
+            request.at() == null
+                ? leader.queries.query(request)
+                : leader.pastQueries.query(request, request.at()));
+    serve(
+        StampRequests.ReadStamp.class,
+        gateways,
+        (leader, request) -> leader.pastQueries.readStamp(request));
+    serve(
+        StampRequests.Fence.class,
+        gateways,
+        (leader, request) -> leader.pastQueries.fence(request));
 
     serve(
         StatementRequests.Autocommit.class,
@@ -121,6 +133,13 @@ public final class LeaderEndpoints {
   /** A replica serves these whether or not it still leads. */
   private void serveCursors(Cursors cursors, Set<NodeKind> gateways) {
     serveOnLoop(StatementRequests.Fetch.class, gateways, cursors::fetch);
+    serveOnLoop(
+        StampRequests.KeepStamps.class,
+        gateways,
+        request -> {
+          request.stamps().forEach(shard.versions()::keep);
+          return CompletableFuture.completedFuture(Done.DONE);
+        });
     serveOnLoop(
         StatementRequests.CloseCursor.class,
         gateways,
@@ -201,7 +220,8 @@ public final class LeaderEndpoints {
    */
   private static boolean isBrief(Request<?> request) {
     return switch (request) {
-      case StatementRequests.Autocommit _, StatementRequests.Query _ -> true;
+      case StatementRequests.Autocommit _, StatementRequests.Query _, StampRequests.ReadStamp _ ->
+          true;
       case StatementRequests.Execute execute -> execute.step().token() == 0;
       default -> false;
     };

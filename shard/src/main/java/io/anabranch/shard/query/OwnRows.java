@@ -2,6 +2,8 @@ package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -14,6 +16,15 @@ import java.util.Set;
  */
 public record OwnRows(Set<Bytes> written, NavigableMap<Bytes, Bytes> rows) {
   public static final OwnRows NONE = new OwnRows(Set.of(), Collections.emptyNavigableMap());
+
+  /** Returns whether a read may meet any of the rows at these primary keys. */
+  public static boolean meets(
+      NavigableMap<Bytes, ?> written, Operation.Source source, Arguments arguments) {
+    return !written.isEmpty()
+        && (source.index() != null
+            || arguments.keys().stream().anyMatch(written::containsKey)
+            || arguments.ranges().stream().anyMatch(range -> !within(written, range).isEmpty()));
+  }
 
   /** Returns the part of a sorted map that lies in a range. */
   public static <V> NavigableMap<Bytes, V> within(NavigableMap<Bytes, V> map, KeyRange range) {

@@ -7,6 +7,7 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ public interface ShardRole extends AutoCloseable {
 
   /** Returns the database, or null if it does not exist or does not answer yet. */
   @Nullable Database database(DatabaseId id);
+
+  /** Returns every database that answers. */
+  Map<DatabaseId, Database> databases();
 
   /** Returns production's newest position, or a branch's P. */
   long position(DatabaseId id);

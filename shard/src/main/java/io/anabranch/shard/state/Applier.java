@@ -12,6 +12,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /** Applies commands to the state and the role. Every replica must get the same result from each. */
@@ -25,9 +26,11 @@ public final class Applier {
   private final ShardState state;
   private final ShardRole role;
   private final TreeDigests digests;
+  private final Versions versions;
   private final SwitchApplier switches;
 
-  public Applier(ShardState state, ShardRole role, TreeDigests digests) {
+  public Applier(ShardState state, ShardRole role, TreeDigests digests, Versions versions) {
+    this.versions = versions;
     this.state = state;
     this.role = role;
     this.digests = digests;
@@ -55,6 +58,7 @@ public final class Applier {
       case ShardCommand.Prepare prepare -> prepare(batch, prepare);
       case ShardCommand.Save save -> save(batch, save);
       case ShardCommand.Conclude conclude -> conclude(batch, index, conclude);
+      case ShardCommand.Advance advance -> advance(store, batch, index, advance.stamp());
       case ShardCommand.Forget forget -> forget(batch, forget);
       case ShardCommand.Mark mark -> mark(batch, mark);
       case ShardCommand.Post post -> post(batch, post.notice());
@@ -64,6 +68,19 @@ public final class Applier {
       case ShardCommand.Switching switching -> switches.apply(batch, switching);
     }
     return index;
+  }
+
+  private void advance(Store store, Batch batch, long index, long stamp) {
+    if (stamp > state.stamp()) {
+      versions.take(
+          index,
+          state.stamp(),
+          stamp - 1,
+          store.snapshot(),
+          role.databases(),
+          state.prepared().all());
+      state.setStamp(batch, stamp);
+    }
   }
 
   private void save(Batch batch, ShardCommand.Save save) {
@@ -95,7 +112,10 @@ public final class Applier {
             index,
             commit.epochMillis()));
     if (!commit.others().isEmpty()) {
-      state.decisions().put(batch, commit.transaction(), new ShardState.Decision(commit.others()));
+      state
+          .decisions()
+          .put(
+              batch, commit.transaction(), new ShardState.Decision(commit.others(), state.stamp()));
     }
     return position;
   }
@@ -107,6 +127,11 @@ public final class Applier {
       return;
     }
     state.prepared().remove(batch, id);
+    versions.concluded(
+        id,
+        conclude.commit()
+            ? OptionalLong.of(Objects.requireNonNullElse(conclude.stamp(), 0L))
+            : OptionalLong.empty());
     if (conclude.commit() && role.database(prepared.database()) != null) {
       long position = write(batch, prepared.database(), prepared.changes(), conclude.epochMillis());
       record(batch, id, new Receipt(id.sequence(), position, null, index, conclude.epochMillis()));

@@ -51,10 +51,21 @@ public sealed interface ShardCommand {
   record Save(TransactionId transaction, @Nullable SavedTransaction saved)
       implements Transactional {}
 
-  /** Commits or aborts a prepared transaction, as the deciding shard said. */
+  /**
+   * Commits or aborts a prepared transaction, as the deciding shard said.
+   *
+   * @param stamp the stamp of the decision; null in entries from before there were stamps
+   */
   @WireTag(0x8b2d04)
-  record Conclude(TransactionId transaction, boolean commit, long epochMillis)
+  record Conclude(TransactionId transaction, boolean commit, long epochMillis, @Nullable Long stamp)
       implements Transactional {}
+
+  /**
+   * Raises the shard's stamp, which is that of every commit that is decided here until the next
+   * rise. It must be the first of its batch, since it keeps the store's rows as a version.
+   */
+  @WireTag(0x5741a0)
+  record Advance(long stamp) implements Transactional {}
 
   /** Drops decisions that every participant has applied, and outcomes older than the time. */
   @WireTag(0x07f234)

@@ -16,8 +16,12 @@ public final class ShardState {
   /** The latest cut's marker. */
   public record Marker(long cutId, long position, boolean valid) {}
 
-  /** The shards that must still be told that a transaction committed. */
-  public record Decision(List<Integer> others) {}
+  /**
+   * The shards that must still be told that a transaction committed.
+   *
+   * @param stamp null in records from before there were stamps
+   */
+  public record Decision(List<Integer> others, @Nullable Long stamp) {}
 
   /** Names one counter. */
   public record CounterKey(DatabaseId database, long counterId) {}
@@ -43,8 +47,12 @@ public final class ShardState {
   private final MetaTable<Only, Notice> notice = new MetaTable<>('n', Only.class, Notice.class);
   private final MetaTable<Only, Long> forgotten = new MetaTable<>('f', Only.class, Long.class);
 
+  private final MetaTable<Only, Long> stamp = new MetaTable<>('v', Only.class, Long.class);
+
   public void load(StoreReader store) {
-    List.of(receipts, prepared, saved, decisions, switches, counters, marker, notice, forgotten)
+    List.of(
+            receipts, prepared, saved, decisions, switches, counters, marker, notice, forgotten,
+            stamp)
         .forEach(table -> table.load(store));
   }
 
@@ -97,6 +105,21 @@ public final class ShardState {
 
   public Notice notice() {
     return Objects.requireNonNullElse(notice.get(Only.VALUE), Notice.NONE);
+  }
+
+  /** Returns the stamp that a commit gets if it is decided at this place in the log. */
+  public long stamp() {
+    return Objects.requireNonNullElse(stamp.get(Only.VALUE), 0L);
+  }
+
+  /** Returns the stamp of a commit that was decided here, while a participant may not know it. */
+  public long stampOf(TransactionId id) {
+    Decision decision = decisions.get(id);
+    return decision == null ? 0 : Objects.requireNonNullElse(decision.stamp(), 0L);
+  }
+
+  void setStamp(Batch batch, long raised) {
+    stamp.put(batch, Only.VALUE, raised);
   }
 
   void setMarker(Batch batch, Marker latest) {

@@ -12,6 +12,7 @@ import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.shard.state.Versions;
 import io.anabranch.store.Store;
 import java.util.List;
 
@@ -30,6 +31,8 @@ public interface LocalShard {
   ShardState state();
 
   TreeDigests digests();
+
+  Versions versions();
 
   DiskWatch disks();
 

@@ -6,6 +6,7 @@ import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.sql.StampRequests.Stamp;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.TreeDigests;
@@ -17,19 +18,27 @@ import org.jspecify.annotations.Nullable;
 public final class PeerRequests {
   private PeerRequests() {}
 
-  /** Asks a participant to promise that it can commit. */
-  public record Prepare(StatementRequests.Step step, int decider) implements Request<Done> {}
+  /**
+   * Asks a participant to promise that it can commit. It answers with the lowest stamp it accepts.
+   */
+  public record Prepare(StatementRequests.Step step, int decider) implements Request<Stamp> {}
 
   /**
    * Asks for a decision, from the only participant, which has prepared. The answer has the deciding
    * shard's position alone.
+   *
+   * @param stamp the lowest stamp that the participant accepts
    */
-  public record Decide(StatementRequests.Commit commit)
+  public record Decide(StatementRequests.Commit commit, long stamp)
       implements Request<StatementRequests.Committed> {}
 
   /** Tells a participant the decision. The answer is its position, if it wrote. */
-  public record Conclude(TransactionId transaction, boolean commit, long cutId)
-      implements Request<ShardRequests.Position> {}
+  public record Conclude(TransactionId transaction, boolean commit, long cutId, long stamp)
+      implements Request<ShardRequests.Position> {
+    public static Conclude abort(TransactionId transaction) {
+      return new Conclude(transaction, false, 0, 0);
+    }
+  }
 
   /** Asks the deciding shard what became of a transaction. */
   public record Inquire(TransactionId transaction) implements Request<Verdict> {}

@@ -33,6 +33,7 @@ public final class Term {
   private final LocalShard shard;
   private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
   private final Set<Integer> partners = new TreeSet<>();
+  private final Stamps stamps = new Stamps(this);
   private long bytesInFlight;
   private boolean ended;
 
@@ -51,6 +52,10 @@ public final class Term {
 
   public ShardState state() {
     return shard.state();
+  }
+
+  public Stamps stamps() {
+    return stamps;
   }
 
   public long nanos() {

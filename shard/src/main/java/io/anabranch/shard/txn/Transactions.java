@@ -1,6 +1,5 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
@@ -10,7 +9,6 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
@@ -31,11 +29,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions of one term: how they begin, take steps, survive a swap, and end. */
@@ -231,15 +229,24 @@ public final class Transactions {
    * be visible on another shard already, and must not seem to come undone here.
    */
   public CompletableFuture<Void> preparedWrites(Statement statement, Operation.Source source) {
+    return endsOfPrepared(transaction ->
+        transaction.database().equals(statement.database())
+            && OwnRows.meets(
+                transaction.writes().of(source.table()), source, statement.arguments()));
+  }
+
+  /** Completes once the transactions that are now prepared in a database have ended. */
+  public CompletableFuture<Void> preparedIn(DatabaseId database) {
+    return endsOfPrepared(transaction -> transaction.database().equals(database));
+  }
+
+  private CompletableFuture<Void> endsOfPrepared(Predicate<ShardTransaction> awaited) {
     if (prepared.isEmpty()) {
       return NOTHING;
     }
     CompletableFuture<?>[] ends =
         prepared.stream()
-            .filter(transaction ->
-                transaction.database().equals(statement.database())
-                    && overlaps(
-                        transaction.writes().of(source.table()), source, statement.arguments()))
+            .filter(awaited)
             .map(transaction -> transaction.ended())
             .toArray(CompletableFuture<?>[]::new);
     return ends.length == 0 ? NOTHING : term.onLoop(CompletableFuture.allOf(ends));
@@ -377,14 +384,5 @@ public final class Transactions {
     var transaction = new ShardTransaction(id, database, ++lastToken, autocommit);
     all.put(id, transaction);
     return transaction;
-  }
-
-  private static boolean overlaps(
-      NavigableMap<Bytes, WriteSet.Write> written, Operation.Source source, Arguments arguments) {
-    return !written.isEmpty()
-        && (source.index() != null
-            || arguments.keys().stream().anyMatch(written::containsKey)
-            || arguments.ranges().stream()
-                .anyMatch(range -> !OwnRows.within(written, range).isEmpty()));
   }
 }

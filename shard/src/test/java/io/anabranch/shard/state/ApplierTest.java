@@ -40,7 +40,7 @@ class ApplierTest {
   private final Storage storage = Storage.start(64 << 20, scheduler);
   private final CountingRole role = new CountingRole();
   private final ShardState state = new ShardState();
-  private final Applier applier = new Applier(state, role, new TreeDigests());
+  private final Applier applier = new Applier(state, role, new TreeDigests(), new Versions());
   private Store store;
 
   @BeforeEach
@@ -104,8 +104,8 @@ class ApplierTest {
   @Test
   void aPreparedTransactionCommitsOnceHoweverOftenItIsConcluded() {
     apply(new ShardCommand.Prepare(id(1), new Prepared(DATABASE, 1, oneChange(), List.of())));
-    apply(new ShardCommand.Conclude(id(1), true, 0));
-    apply(new ShardCommand.Conclude(id(1), true, 0));
+    apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
+    apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
 
     assertThat(role.position).isOne();
     assertThat(reloaded().receiptOf(id(1)).position()).isOne();

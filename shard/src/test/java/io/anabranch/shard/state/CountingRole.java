@@ -16,6 +16,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** A role with no tables, which only counts its commits and its swaps. */
@@ -50,6 +51,11 @@ final class CountingRole implements ShardRole, Database {
   @Override
   public Database database(DatabaseId id) {
     return this;
+  }
+
+  @Override
+  public Map<DatabaseId, Database> databases() {
+    return Map.of(DatabaseId.PRODUCTION, this);
   }
 
   @Override

@@ -94,8 +94,8 @@ class CommitProtocolTest extends ShardsTest {
         watching(
                 Commit.class,
                 commit -> {
-                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit))));
-                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit.again()))));
+                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit, 0))));
+                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit.again(), 0))));
                 })
             .begin();
     t.set(0, 1, "v", "11").count(transaction);

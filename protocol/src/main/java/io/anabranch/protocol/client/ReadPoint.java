@@ -1,0 +1,140 @@
+package io.anabranch.protocol.client;
+
+import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.sql.StampRequests;
+import io.anabranch.protocol.sql.StampRequests.Fence;
+import io.anabranch.protocol.sql.StampRequests.Fenced;
+import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import io.anabranch.protocol.sql.StampRequests.ReadStamp;
+import io.anabranch.protocol.sql.StampRequests.Stamp;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/**
+ * One instant of a database, as of which any number of queries can read. Its shards keep their rows
+ * of that instant until it is closed. It is for one thread.
+ */
+public final class ReadPoint implements AutoCloseable {
+  /** How long a statement waits for a shard that it may turn out not to read. */
+  private static final Duration WAIT_FOR_UNNEEDED = Duration.ofSeconds(1);
+
+  private final ClusterClient cluster;
+  private final SortedSet<Integer> shards;
+  private final Map<Integer, CompletableFuture<Stamp>> confirmations = new TreeMap<>();
+  private long stamp = ReadAt.NEWEST;
+  private boolean oneShard;
+  private boolean closed;
+
+  private ReadPoint(ClusterClient cluster, Set<Integer> shards) {
+    this.cluster = cluster;
+    this.shards = new TreeSet<>(shards);
+  }
+
+  /** Returns a point that the shard chooses at the first query, which saves a round trip. */
+  static ReadPoint ofOneShard(ClusterClient cluster, int shard) {
+    var point = new ReadPoint(cluster, Set.of(shard));
+    point.oneShard = true;
+    return point;
+  }
+
+  /**
+   * Returns a point that is at least as new as each needed shard's confirmed stamp.
+   *
+   * @param possible the shards that may be read, the needed ones included
+   */
+  static ReadPoint ofShards(
+      ClusterClient cluster,
+      Set<Integer> needed,
+      Set<Integer> possible,
+      IntFunction<ReadStamp> request) {
+    var point = new ReadPoint(cluster, possible);
+    for (int shard : point.shards) {
+      point.confirmations.put(shard, cluster.router().call(shard, request.apply(shard)));
+    }
+    try {
+      new TreeSet<>(needed).forEach(point::confirmedStamp);
+      List<CompletableFuture<Stamp>> calls = List.copyOf(point.confirmations.values());
+      if (needed.size() < possible.size()) {
+        cluster.awaitAtMost(WAIT_FOR_UNNEEDED, calls);
+      }
+      point.choose(
+          calls.stream()
+              .filter(call -> call.isDone() && !call.isCompletedExceptionally())
+              .mapToLong(call -> call.resultNow().value())
+              .max()
+              .orElse(0));
+      return point;
+    } catch (RuntimeException e) {
+      point.close();
+      throw e;
+    }
+  }
+
+  boolean covers(int shard) {
+    return shards.contains(shard);
+  }
+
+  /** Returns what a query must tell a shard to read as of this point. */
+  ReadAt on(int shard) {
+    if (closed || !shards.contains(shard)) {
+      throw new IllegalStateException("the read point is closed, or not for shard " + shard);
+    }
+    // A shard that answered too late for the choice may hold earlier commits at a higher stamp.
+    if (!oneShard && confirmedStamp(shard) > stamp) {
+      throw StampRequests.tooOld(shard);
+    }
+    return new ReadAt(stamp, oneShard);
+  }
+
+  /**
+   * Keeps every commit that starts from now on out of this point, on all shards. Returns whether
+   * all of them had this schema then.
+   */
+  boolean fence(DatabaseClient database, Schema schema) {
+    List<Fenced> answers =
+        cluster.await(
+            cluster
+                .router()
+                .callAll(new Fence(database.id(), stamp, schema.version()), Router.PATIENCE));
+    boolean same = true;
+    for (Fenced answer : answers) {
+      if (answer.otherSchema() != null) {
+        database.learn(answer.otherSchema());
+        same = false;
+      }
+    }
+    return same;
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      confirmations.values().forEach(call -> call.cancel(false));
+      if (stamp != ReadAt.NEWEST) {
+        cluster.keepAlives().removeStamp(shards, stamp);
+      }
+    }
+  }
+
+  private long confirmedStamp(int shard) {
+    return cluster.await(Objects.requireNonNull(confirmations.get(shard))).value();
+  }
+
+  /** Sets the stamp, once. */
+  void choose(long chosen) {
+    stamp = chosen;
+    cluster.keepAlives().addStamp(shards, chosen);
+    // What this gateway commits from now on comes after the point, even on a shard not yet read.
+    cluster.sawStamp(chosen + 1);
+  }
+}

@@ -1,0 +1,73 @@
+package io.anabranch.protocol.sql;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.net.Done;
+import io.anabranch.net.Lane;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What gateways send to read several shards as of one instant. Every request may be repeated.
+ *
+ * <p>Each commit has a logical timestamp, its <em>stamp</em>, which is the same on all its shards
+ * and no lower than that of any commit that it depends on. Reading at a stamp shows exactly the
+ * commits at or below it. Only reads raise stamps, so the commits between two reads share one.
+ */
+public final class StampRequests {
+  private StampRequests() {}
+
+  /** Returns the error of a read at a stamp that a shard can no longer show. */
+  public static SqlException tooOld(int shard) {
+    return new SqlException(
+        SqlState.SNAPSHOT_TOO_OLD,
+        "snapshot too old",
+        "Shard "
+            + shard
+            + " no longer has its rows as they were when the snapshot was taken. It keeps them"
+            + " for an hour at most, and not through a restart, a shortage of disk or a silence"
+            + " of the gateway.",
+        "Run the transaction again.");
+  }
+
+  /**
+   * Which commits a query shows.
+   *
+   * @param stamp the highest stamp shown, or {@link #NEWEST} for the shard to choose it
+   * @param oneShard whether the statement reads no other shard. It then sees every transaction that
+   *     had prepared here by that stamp and commits, whatever stamp the commit gets.
+   */
+  public record ReadAt(long stamp, boolean oneShard) {
+    public static final long NEWEST = -1;
+  }
+
+  /**
+   * Asks for the lowest stamp at which a read misses nothing that anyone has been shown.
+   *
+   * @param only the one read that will follow, or null if any of the database may be read
+   */
+  public record ReadStamp(DatabaseId database, long schemaVersion, @Nullable Statement only)
+      implements Request<Stamp> {}
+
+  /** A shard's confirmed stamp. */
+  public record Stamp(long value) {}
+
+  /** Makes every later commit on the shard come after the stamp, as a read at it would. */
+  public record Fence(DatabaseId database, long stamp, long schemaVersion)
+      implements Request<Fenced> {}
+
+  /** Gives the schema at the stamp, unless it is the one that was expected. */
+  public record Fenced(@Nullable Schema otherSchema) {}
+
+  /** Vouches for stamps that are still being read at, to each replica of a shard. */
+  public record KeepStamps(List<Long> stamps) implements Request<Done> {
+    @Override
+    public Lane lane() {
+      return Lane.CONTROL;
+    }
+  }
+}

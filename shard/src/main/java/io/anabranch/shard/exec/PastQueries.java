@@ -1,0 +1,161 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StampRequests;
+import io.anabranch.protocol.sql.StampRequests.Fence;
+import io.anabranch.protocol.sql.StampRequests.Fenced;
+import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import io.anabranch.protocol.sql.StampRequests.ReadStamp;
+import io.anabranch.protocol.sql.StampRequests.Stamp;
+import io.anabranch.protocol.sql.StatementRequests.Queried;
+import io.anabranch.protocol.sql.StatementRequests.Query;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.OwnRows;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.Undecided;
+import io.anabranch.shard.state.Version;
+import io.anabranch.shard.switching.Gates;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import io.anabranch.store.Snapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves reads as of a stamp. Once the stamp is fenced, what it shows can never change, so such a
+ * read needs no confirmed leader: only choosing the stamp does.
+ */
+public final class PastQueries {
+  private final Term term;
+  private final Transactions transactions;
+  private final Gates gates;
+  private final Reads reads;
+  private final Queries queries;
+
+  public PastQueries(
+      Term term, Transactions transactions, Gates gates, Reads reads, Queries queries) {
+    this.term = term;
+    this.transactions = transactions;
+    this.gates = gates;
+    this.reads = reads;
+    this.queries = queries;
+  }
+
+  /**
+   * Gives the stamp only after the prepared transactions that the read may meet have ended. One may
+   * be visible on another shard already, at a stamp that this shard does not know yet.
+   */
+  public CompletableFuture<Stamp> readStamp(ReadStamp request) {
+    return term.confirm()
+        .thenCompose(_ -> onSchema(request.database(), request.schemaVersion()))
+        .thenCompose(_ -> preparedEnded(request))
+        .thenApply(_ -> new Stamp(term.stamps().current()));
+  }
+
+  public CompletableFuture<Fenced> fence(Fence request) {
+    return term.stamps()
+        .fence(request.stamp())
+        .thenApply(_ -> {
+          Schema schema = database(version(request.stamp()), request.database()).schema();
+          return new Fenced(schema.version() == request.schemaVersion() ? null : schema);
+        });
+  }
+
+  public CompletableFuture<Queried> query(Query query, ReadAt at) {
+    if (at.stamp() != ReadAt.NEWEST) {
+      return term.stamps().fence(at.stamp()).thenCompose(_ -> run(query, at));
+    }
+    Statement statement = query.statement();
+    return onSchema(statement.database(), statement.schemaVersion())
+        .thenCompose(_ -> {
+          // The fence and the confirmation travel together, so the read takes one Raft round.
+          var chosen = new ReadAt(term.stamps().current(), at.oneShard());
+          return CompletableFuture.allOf(term.stamps().fence(chosen.stamp()), term.confirm())
+              .thenCompose(_ -> run(query, chosen));
+        });
+  }
+
+  private CompletableFuture<Void> onSchema(DatabaseId database, long schemaVersion) {
+    return schemaVersion > term.database(database).schema().version()
+        ? gates.swapOnProof(database).thenCompose(_ -> onSchema(database, schemaVersion))
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<?> preparedEnded(ReadStamp request) {
+    Statement only = request.only();
+    Schema schema = term.database(request.database()).schema();
+    if (only != null && only.schemaVersion() == schema.version()) {
+      return transactions.preparedWrites(only, queries.compile(only, schema).plan().source());
+    }
+    return transactions.preparedIn(request.database());
+  }
+
+  private CompletableFuture<Queried> run(Query query, ReadAt at) {
+    Statement statement = query.statement();
+    ShardTransaction transaction =
+        query.step().token() == 0 ? null : transactions.enter(query.step());
+    CompletableFuture<Void> obstacle = reads.obstacle(statement, transaction);
+    if (obstacle != null) {
+      return obstacle.thenCompose(_ -> run(query, at));
+    }
+    Version version = version(at.stamp());
+    Database database = database(version, statement.database());
+    Schema present = term.database(statement.database()).schema();
+    // A transaction's own writes are always in the present schema.
+    if (database.schema().version() > statement.schemaVersion()
+        || (transaction != null && present.version() > statement.schemaVersion())) {
+      return CompletableFuture.completedFuture(new Queried(new Reply.Stale(present), at.stamp()));
+    }
+    if (database.schema().version() < statement.schemaVersion()) {
+      throw StampRequests.tooOld(term.shard().shard());
+    }
+    Compiler.OnTable compiled = queries.compile(statement, database.schema());
+    Operation.Source source = compiled.plan().source();
+    List<Undecided> met =
+        version.undecided().stream()
+            .filter(undecided ->
+                undecided.prepared().database().equals(statement.database())
+                    && OwnRows.meets(
+                        undecided.changes(source.table()), source, statement.arguments()))
+            .toList();
+    var concluded =
+        CompletableFuture.allOf(
+            met.stream().map(Undecided::concluded).toArray(CompletableFuture<?>[]::new));
+    if (!concluded.isDone()) {
+      return term.onLoop(concluded).thenCompose(_ -> run(query, at));
+    }
+    List<RowChange> changes =
+        met.stream()
+            .filter(undecided -> undecided.isVisible(at))
+            .flatMap(undecided -> undecided.changes(source.table()).values().stream())
+            .toList();
+    try (Snapshot store = version.open()) {
+      return queries
+          .firstPage(
+              query, compiled, transaction, new View(database, version::open, changes), store)
+          .thenApply(reply -> new Queried(reply, at.stamp()));
+    }
+  }
+
+  private Version version(long stamp) {
+    Version version = term.shard().versions().find(stamp);
+    if (version == null) {
+      throw StampRequests.tooOld(term.shard().shard());
+    }
+    return version;
+  }
+
+  private Database database(Version version, DatabaseId id) {
+    Database database = version.database(id);
+    if (database == null) {
+      throw Term.missingDatabase();
+    }
+    return database;
+  }
+}

@@ -1,0 +1,53 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** A transaction that was prepared when a {@link Version} was taken, and what became of it. */
+public final class Undecided {
+  private final Prepared prepared;
+  private final CompletableFuture<OptionalLong> stampIfCommitted;
+  private final Map<TableId, NavigableMap<Bytes, RowChange>> byTable = new HashMap<>(0);
+
+  Undecided(Prepared prepared, CompletableFuture<OptionalLong> stampIfCommitted) {
+    this.prepared = prepared;
+    this.stampIfCommitted = stampIfCommitted;
+  }
+
+  /** Returns the transaction, in the schema of the version. */
+  public Prepared prepared() {
+    return prepared;
+  }
+
+  /** Returns what it wrote to a table, by key. */
+  public NavigableMap<Bytes, RowChange> changes(TableId table) {
+    return byTable.computeIfAbsent(
+        table,
+        _ -> {
+          var changes = new TreeMap<Bytes, RowChange>();
+          prepared.changes().stream()
+              .filter(change -> change.table().equals(table))
+              .forEach(change -> changes.put(change.key(), change));
+          return changes;
+        });
+  }
+
+  /** Completes while the log's conclusion is being applied, so no reader may go on in that task. */
+  public CompletableFuture<?> concluded() {
+    return stampIfCommitted;
+  }
+
+  /** Returns whether a read must show it. It must have concluded. */
+  public boolean isVisible(ReadAt at) {
+    OptionalLong stamp = stampIfCommitted.resultNow();
+    return stamp.isPresent() && (at.oneShard() || stamp.getAsLong() <= at.stamp());
+  }
+}
