@@ -6,6 +6,7 @@ import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,10 @@ public final class Slots {
   }
 
   private final List<@Nullable Computation> computations;
+  private final int parameterCount;
 
   public Slots(int parameterCount) {
+    this.parameterCount = parameterCount;
     this.computations = new ArrayList<>(Collections.nCopies(parameterCount, null));
   }
 
@@ -49,6 +52,15 @@ public final class Slots {
 
   public static SqlException misplacedArray() {
     return SqlException.unsupported("an array parameter outside ANY and ALL");
+  }
+
+  /** Returns whether the expressions read nothing but the client's single values. */
+  public boolean areAllPlainParameters() {
+    return size() == parameterCount && computeNothing();
+  }
+
+  public boolean computeNothing() {
+    return computations.stream().allMatch(Objects::isNull);
   }
 
   int size() {

@@ -2,6 +2,7 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.plan.Planned;
@@ -44,6 +45,8 @@ final class Conversation implements AutoCloseable {
   private final MessageWriter output;
   private final NamedObjects objects;
   private final PortalRunner runner;
+  private final PortalBinder binder;
+  private final Batch batch = new Batch();
   private @Nullable Settings reported;
   private boolean skippingToSync;
   private boolean inBatch;
@@ -53,7 +56,7 @@ final class Conversation implements AutoCloseable {
    * A portal whose description waits for the Execute that follows it, which finds the newest schema
    * at no cost.
    */
-  private @Nullable Portal toDescribe;
+  private @Nullable String toDescribe;
 
   Conversation(Session session, StatementCache cache, MessageReader input, MessageWriter output) {
     this.session = session;
@@ -62,7 +65,8 @@ final class Conversation implements AutoCloseable {
     this.input = input;
     this.output = output;
     this.objects = new NamedObjects(session.services().memory());
-    this.runner = new PortalRunner(session, objects, input, output);
+    this.runner = new PortalRunner(session, objects, batch, input, output);
+    this.binder = new PortalBinder(session);
   }
 
   /** Answers one message. Returns false if the client says goodbye. */
@@ -104,6 +108,7 @@ final class Conversation implements AutoCloseable {
 
   void ready() {
     inBatch = false;
+    batch.end();
     Settings settings = session.settings();
     if (!settings.equals(reported)) {
       for (Setting setting : Setting.values()) {
@@ -155,7 +160,6 @@ final class Conversation implements AutoCloseable {
     String text = message.string();
     message.expectEnd();
     objects.closeStatement("");
-    objects.closePortal("");
     try (MemoryBudget.Account memory = session.services().memory().open()) {
       memory.reserve((long) text.length() * Limits.HEAP_PER_STATEMENT_BYTE, "a statement");
       List<Parsed> statements = Parser.parse(text);
@@ -172,14 +176,22 @@ final class Conversation implements AutoCloseable {
     if (statements.isEmpty()) {
       output.empty('I');
     }
+    batch.beginString(statements.size());
     for (int i = 0; i < statements.size(); i++) {
       Parsed parsed = statements.get(i);
       session.cancellation().start(session.settings().statementTimeout());
       if (parsed.parameterCount() > 0) {
+        runner.requireNotFailed();
         throw new SqlException(
             SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parsed.parameterCount());
       }
       try (Portal portal = cache.portal(parsed, session)) {
+        SharedStatement statement = Objects.requireNonNull(portal.statement.shared);
+        runner.requireUsable(statement);
+        if (runner.canPlan(statement)) {
+          binder.check(portal, statement);
+        }
+        objects.closePortal("");
         runner.execute(portal, 0, PortalRunner.Description.IF_ROWS, i == statements.size() - 1);
       }
     }
@@ -206,7 +218,7 @@ final class Conversation implements AutoCloseable {
           SharedStatement shared =
               known != null ? known : cache.add(session.databaseId(), text, declared);
           if (shared != null) {
-            runner.requireUsable(shared.statement());
+            runner.requireUsable(shared);
           }
           return new PreparedStatement(shared, named, parameterTypes(shared, named));
         });
@@ -215,12 +227,9 @@ final class Conversation implements AutoCloseable {
 
   private List<ParameterType> parameterTypes(
       @Nullable SharedStatement shared, List<@Nullable ParameterType> declared) {
-    if (shared == null) {
-      return List.of();
-    }
-    Planned plan = runner.canPlan(shared) ? shared.plan(session) : null;
+    Planned plan = shared != null && runner.canPlan(shared) ? shared.plan(session) : null;
     List<ParameterType> types = new ArrayList<>();
-    for (int i = 0; i < shared.declaredTypes().size(); i++) {
+    for (int i = 0; i < (shared == null ? declared : shared.declaredTypes()).size(); i++) {
       ParameterType used =
           plan == null
               ? new ParameterType(Type.TEXT, false)
@@ -246,13 +255,32 @@ final class Conversation implements AutoCloseable {
               + " parameters, but prepared statement requires "
               + statement.parameterTypes.size());
     }
+    runner.requireUsable(count == 0 ? statement.shared : null);
     List<byte @Nullable []> parameters = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       parameters.add(message.value());
     }
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
-    objects.add(name, new Portal(statement, parameters, parameterFormats, resultFormats));
+    if (statement.shared == null || !runner.givesRows(statement.shared)) {
+      resultFormats = Formats.TEXT;
+    }
+    Portal portal =
+        new Portal(
+            statement,
+            new SentParameters(parameters, parameterFormats, statement.parameterTypes, session),
+            resultFormats);
+    objects.add(name, portal, work.savepointCount());
+    if (statement.shared == null || !runner.canPlan(statement.shared)) {
+      portal.parameters.requireWellFormed();
+    } else {
+      binder.check(portal, statement.shared);
+      // Nothing else can run before an unnamed portal that is alone, so it can wait for Execute.
+      if (objects.hasNamedPortal()) {
+        binder.fixRows(portal, statement.shared);
+        portal.parameters.forgetValues();
+      }
+    }
     output.empty('2');
   }
 
@@ -264,7 +292,7 @@ final class Conversation implements AutoCloseable {
       case 'S' -> describeStatement(objects.statement(name));
       case 'P' -> {
         if (input.nextIs('E')) {
-          toDescribe = objects.portal(name);
+          toDescribe = name;
         } else {
           describePortal(objects.portal(name));
         }
@@ -274,6 +302,7 @@ final class Conversation implements AutoCloseable {
   }
 
   private void describeStatement(PreparedStatement statement) {
+    requireDescribable(statement);
     refreshFor(statement.shared);
     List<ParameterType> types =
         statement.describeParameters(parameterTypes(statement.shared, statement.declared));
@@ -284,11 +313,19 @@ final class Conversation implements AutoCloseable {
   }
 
   private void describePortal(Portal portal) {
-    if (portal.started != null && portal.started.columns() != null) {
-      runner.describe(portal.statement.describe(portal.started.columns()), portal.resultFormats);
+    requireDescribable(portal.statement);
+    List<ResultColumn> columns = portal.columns();
+    if (columns != null) {
+      runner.describe(portal.statement.describe(columns), portal.resultFormats);
     } else {
       refreshFor(portal.statement.shared);
       describeResult(portal.statement, portal.resultFormats);
+    }
+  }
+
+  private void requireDescribable(PreparedStatement statement) {
+    if (statement.shared != null && runner.givesRows(statement.shared)) {
+      runner.requireNotFailed();
     }
   }
 
@@ -309,15 +346,15 @@ final class Conversation implements AutoCloseable {
   }
 
   private void execute(Message message) {
-    Portal waiting = toDescribe;
+    String waiting = toDescribe;
     toDescribe = null;
     String name = message.string();
     int maxRows = message.int32();
     message.expectEnd();
-    Portal portal = objects.portal(name);
-    if (waiting != null && !waiting.equals(portal)) {
-      describePortal(waiting);
+    if (waiting != null && !waiting.equals(name)) {
+      describePortal(objects.portal(waiting));
     }
+    Portal portal = objects.portal(name);
     // A write that Sync follows commits by itself, in one round trip, and is retried if need be.
     // Waiting to see is safe, since the client gets no answer before it sends Sync or Flush.
     if (work.isEmpty()
@@ -328,7 +365,7 @@ final class Conversation implements AutoCloseable {
     runner.execute(
         portal,
         maxRows,
-        portal.equals(waiting) ? PortalRunner.Description.ALWAYS : PortalRunner.Description.NONE,
+        name.equals(waiting) ? PortalRunner.Description.ALWAYS : PortalRunner.Description.NONE,
         input.nextIs('S'));
   }
 
@@ -384,7 +421,13 @@ final class Conversation implements AutoCloseable {
           }
         };
     output.error(error, failure instanceof LocatedException located ? located.place() : null);
-    objects.closePortals();
+    switch (work.status()) {
+      case IDLE -> objects.closePortals();
+      case IN_BLOCK -> objects.abortPortalsFrom(work.savepointCount());
+      case FAILED -> {
+        /* The first error has done it. */
+      }
+    }
     work.fail();
   }
 }

@@ -1,20 +1,27 @@
 package io.anabranch.gateway.frontend;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MemoryBudget;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A connection's prepared statements and portals, and the memory that they hold. Those with the
  * empty name are replaced freely.
+ *
+ * <p>A portal belongs to the savepoint that was newest at its Bind. It ends when that one is rolled
+ * back, and passes to the one before when that one is released.
  */
 final class NamedObjects implements AutoCloseable {
-  private record Entry<T>(T object, long bytes) {}
+  /** The depth is how many savepoints were open when a portal was made, or remain of those. */
+  private record Entry<T>(T object, long bytes, int depth) {}
 
   private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
   private final Map<String, Entry<Portal>> portals = new HashMap<>();
@@ -26,24 +33,31 @@ final class NamedObjects implements AutoCloseable {
 
   /** Makes a statement from text of this length, if there is room for it. */
   void prepare(String name, int textLength, Supplier<PreparedStatement> statement) {
-    checkFree(statements, name, SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement");
-    closeStatement(name);
+    if (name.isEmpty()) {
+      closeStatement(name);
+    }
     long bytes = (long) textLength * Limits.HEAP_PER_STATEMENT_BYTE;
     memory.reserve(bytes, "prepared statements");
     try {
-      statements.put(name, new Entry<>(statement.get(), bytes));
-    } catch (RuntimeException e) {
+      PreparedStatement made = statement.get();
+      checkFree(statements, name, SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement");
+      statements.put(name, new Entry<>(made, bytes, 0));
+    } catch (RuntimeException | StackOverflowError e) {
       memory.release(bytes);
       throw e;
     }
   }
 
-  void add(String name, Portal portal) {
+  void add(String name, Portal portal, int depth) {
     checkFree(portals, name, SqlState.DUPLICATE_CURSOR, "portal");
     closePortal(name);
-    long bytes = portal.parameterBytes();
+    long bytes = portal.parameters.bytes();
     memory.reserve(bytes, "portals");
-    portals.put(name, new Entry<>(portal, bytes));
+    portals.put(name, new Entry<>(portal, bytes, depth));
+  }
+
+  boolean hasNamedPortal() {
+    return portals.size() > (portals.containsKey("") ? 1 : 0);
   }
 
   PreparedStatement statement(String name) {
@@ -78,10 +92,42 @@ final class NamedObjects implements AutoCloseable {
     }
   }
 
+  void shieldPortalsFromWrite() {
+    portals.values().forEach(entry -> entry.object().shieldFromWrite());
+  }
+
+  void closePortalsBut(Portal running) {
+    closePortalsIf(entry -> !entry.object().equals(running));
+  }
+
+  /** Closes the portals of the savepoint at this depth, and of later ones. */
+  void closePortalsFrom(int depth) {
+    closePortalsIf(entry -> entry.depth() >= depth);
+  }
+
+  /** Frees what those portals hold. Their names stay taken until the client rolls back. */
+  void abortPortalsFrom(int depth) {
+    for (Entry<Portal> entry : portals.values()) {
+      if (entry.depth() >= depth) {
+        entry.object().end(Portal.State.ABORTED);
+      }
+    }
+  }
+
+  /** Hands the portals of released savepoints to the newest that remains. */
+  void releasePortalsTo(int depth) {
+    portals.replaceAll((_, entry) ->
+        entry.depth() > depth ? new Entry<>(entry.object(), entry.bytes(), depth) : entry);
+  }
+
   @Override
   public void close() {
     closePortals();
     memory.close();
+  }
+
+  private void closePortalsIf(Predicate<Entry<Portal>> test) {
+    List.copyOf(Maps.filterValues(portals, test::test).keySet()).forEach(this::closePortal);
   }
 
   private <T> @Nullable T remove(Map<String, Entry<T>> objects, String name) {

@@ -42,11 +42,11 @@ final class PlanRunner {
     for (int tries = 1; ; tries++) {
       Planned plan = statement.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
-        plan = statement.planFor(portal.arrayLengths(plan), session);
+        plan = statement.planFor(portal.parameters.arrayLengths(plan), session);
       }
       int mark = work.mark();
       try {
-        Portal.Started started = attempt(portal, plan, alone);
+        Portal.Started started = attempt(portal, statement, plan, alone);
         if (alone && plan.writes()) {
           session.services().latency().recordSince(startNanos);
         }
@@ -63,14 +63,20 @@ final class PlanRunner {
     }
   }
 
+  /** Returns whether the error is one of SQL's data exceptions. */
+  static boolean isAboutValues(SqlException error) {
+    return error.state().code().startsWith("22");
+  }
+
   /** The gateway rejects some values by itself, before any shard can tell it of a newer schema. */
   private boolean mayBeStale(SqlException error, Planned plan) {
-    return error.state().code().startsWith("22")
+    return isAboutValues(error)
         && plan.usesTables()
         && session.database().refreshSchema().version() > plan.schemaVersion();
   }
 
-  private Portal.Started attempt(Portal portal, Planned plan, boolean alone) {
+  private Portal.Started attempt(
+      Portal portal, SharedStatement statement, Planned plan, boolean alone) {
     List<ResultColumn> columns =
         plan.columns() == null ? null : portal.statement.expected(plan.columns());
     boolean reshaped = columns != null && !columns.equals(plan.columns());
@@ -78,7 +84,7 @@ final class PlanRunner {
       portal.resultFormats.requireFor(columns.size(), "result columns");
     }
     enter(plan, alone && !reshaped);
-    Execution execution = new Execution(session, plan.slots(), portal.parameters(plan, session));
+    Execution execution = new Execution(session, plan.slots(), portal.parameters.values(plan));
     try {
       Outcome outcome = plan.command().run(execution);
       RowSource rows = outcome.rows();
@@ -111,8 +117,11 @@ final class PlanRunner {
                 : rows;
         work.commitRows();
       }
-      return new Portal.Started(
-          new Outcome(outcome.command(), outcome.count(), rows.onClose(execution::close)), columns);
+      rows =
+          LateRows.mayComeFrom(statement.statement(), plan)
+              ? new LateRows(rows, Objects.requireNonNull(columns), execution)
+              : rows.onClose(execution::close);
+      return new Portal.Started(new Outcome(outcome.command(), outcome.count(), rows), columns);
     } catch (RuntimeException e) {
       execution.close();
       throw e instanceof RejectedRowException rejected ? rejected.error() : e;

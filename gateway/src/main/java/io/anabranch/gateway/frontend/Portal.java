@@ -1,23 +1,10 @@
 package io.anabranch.gateway.frontend;
 
-import com.google.common.collect.Maps;
+import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.plan.Planned;
-import io.anabranch.gateway.session.Session;
-import io.anabranch.model.expr.Evaluator;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Typing;
-import io.anabranch.model.type.BinaryFormat;
-import io.anabranch.model.type.TextFormat;
-import io.anabranch.model.type.Texts;
-import io.anabranch.model.type.Type;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameters, and once it has started, the rows that are still to be sent. */
@@ -28,100 +15,83 @@ final class Portal implements AutoCloseable {
    */
   record Started(Outcome outcome, @Nullable List<ResultColumn> columns) {}
 
-  final PreparedStatement statement;
-  final Formats resultFormats;
-  @Nullable Started started;
-  boolean finished;
-  private final List<byte @Nullable []> parameters;
-  private final Formats parameterFormats;
-  private @Nullable Map<Integer, SentArray> arrays;
+  /** A portal moves down this list only. All but the first have freed their rows. */
+  enum State {
+    OPEN,
+    /** It ran to its end. A query gives no more rows, and anything else cannot be run again. */
+    FINISHED,
+    /** Its own statement failed. */
+    FAILED,
+    /** The transaction or savepoint that made it has failed, and will take it along. */
+    ABORTED
+  }
 
-  Portal(
-      PreparedStatement statement,
-      List<byte @Nullable []> parameters,
-      Formats parameterFormats,
-      Formats resultFormats) {
+  final PreparedStatement statement;
+  final SentParameters parameters;
+  final Formats resultFormats;
+  private State state = State.OPEN;
+  private @Nullable Started started;
+  private @Nullable SqlException postponed;
+
+  Portal(PreparedStatement statement, SentParameters parameters, Formats resultFormats) {
     this.statement = statement;
     this.parameters = parameters;
-    this.parameterFormats = parameterFormats;
     this.resultFormats = resultFormats;
   }
 
-  /**
-   * Reads the parameters as the types that the present plan wants. They are kept undecoded because
-   * a new plan may want others.
-   */
-  List<Object> parameters(Planned plan, Session session) {
-    Object[] values = new Object[plan.parameterTypes().size()];
-    for (int i = 0; i < values.length; i++) {
-      if (!plan.arrayParameters().contains(i)) {
-        values[i] = decode(parameters.get(i), parameterFormats.isBinary(i), i, plan, session);
-      } else if (parameters.get(i) != null) {
-        SentArray array = Objects.requireNonNull(arrays(plan).get(i));
-        List<@Nullable Object> elements = new ArrayList<>();
-        for (byte[] element : array.elements()) {
-          elements.add(decode(element, array.binary(), i, plan, session));
-        }
-        values[i] = elements;
+  State state() {
+    return state;
+  }
+
+  /** Returns the columns of a statement that has started and gives rows. */
+  @Nullable List<ResultColumn> columns() {
+    return started == null ? null : started.columns();
+  }
+
+  /** Starts the statement, unless that has been done. */
+  Started start(Supplier<Started> starter) {
+    if (postponed != null) {
+      throw postponed;
+    }
+    if (started == null) {
+      started = starter.get();
+    }
+    return started;
+  }
+
+  /** Does some of the statement's work before the client asks, and keeps a bad value for then. */
+  void workAhead(Runnable work) {
+    try {
+      work.run();
+    } catch (SqlException e) {
+      postponed = e;
+      if (!PlanRunner.isAboutValues(e)) {
+        throw e;
       }
     }
-    return Arrays.asList(values);
   }
 
-  /** Returns the length of each array parameter that is not NULL. */
-  Map<Integer, Integer> arrayLengths(Planned plan) {
-    return Maps.transformValues(arrays(plan), array -> array.elements().size());
+  /** Makes sure that the remaining rows show nothing of a write that is about to run. */
+  void shieldFromWrite() {
+    if (state == State.OPEN
+        && started != null
+        && started.outcome().rows() instanceof LateRows rows) {
+      workAhead(rows::computeAll);
+    }
   }
 
-  private Map<Integer, SentArray> arrays(Planned plan) {
-    if (arrays == null) {
-      Map<Integer, SentArray> split = new HashMap<>();
-      for (int i : plan.arrayParameters()) {
-        byte[] raw = parameters.get(i);
-        if (raw != null) {
-          split.put(
-              i,
-              SentArray.split(raw, parameterFormats.isBinary(i), statement.parameterTypes.get(i)));
-        }
-      }
-      arrays = split;
+  void end(State how) {
+    boolean wasOpen = state == State.OPEN;
+    if (how.compareTo(state) > 0) {
+      state = how;
     }
-    return arrays;
-  }
-
-  private @Nullable Object decode(
-      byte @Nullable [] raw, boolean binary, int parameter, Planned plan, Session session) {
-    if (raw == null) {
-      return null;
+    if (wasOpen && started != null) {
+      started.outcome().rows().close();
     }
-    Type wanted = plan.parameterTypes().get(parameter);
-    if (!binary) {
-      return TextFormat.parse(
-          wanted, Texts.fromUtf8(raw, 0, raw.length), session.settings().zone());
-    }
-    Type sent = statement.parameterTypes.get(parameter).element();
-    Object value = BinaryFormat.parse(sent, raw);
-    return sent.equals(wanted)
-        ? value
-        : Evaluator.constant(
-            Typing.cast(Exprs.constant(sent, value), wanted),
-            List.of(),
-            session.work().environment());
-  }
-
-  long parameterBytes() {
-    long bytes = 0;
-    for (byte[] parameter : parameters) {
-      bytes += Integer.BYTES + (parameter == null ? 0 : parameter.length);
-    }
-    return bytes;
   }
 
   @Override
   public void close() {
-    finished = true;
-    if (started != null) {
-      started.outcome().rows().close();
-    }
+    end(State.FINISHED);
   }
 }

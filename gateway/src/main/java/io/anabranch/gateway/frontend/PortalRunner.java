@@ -8,6 +8,7 @@ import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.introspect.Oids;
+import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.gateway.wire.MessageReader;
@@ -25,6 +26,7 @@ import io.anabranch.sql.syntax.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Executes portals, for both the simple and the extended protocol, and sends what they give. */
 final class PortalRunner {
@@ -41,14 +43,23 @@ final class PortalRunner {
   private final MessageWriter output;
   private final PlanRunner plans;
   private final SessionCommands commands;
+  private final NamedObjects objects;
+  private final Batch batch;
 
-  PortalRunner(Session session, NamedObjects objects, MessageReader input, MessageWriter output) {
+  PortalRunner(
+      Session session,
+      NamedObjects objects,
+      Batch batch,
+      MessageReader input,
+      MessageWriter output) {
+    this.batch = batch;
+    this.objects = objects;
     this.session = session;
     this.work = session.work();
     this.input = input;
     this.output = output;
     this.plans = new PlanRunner(session);
-    this.commands = new SessionCommands(session, objects);
+    this.commands = new SessionCommands(session, objects, batch);
   }
 
   /**
@@ -67,45 +78,27 @@ final class PortalRunner {
       output.empty('I');
       return;
     }
-    requireUsable(statement.statement());
-    if (portal.finished && (portal.started == null || portal.started.columns() == null)) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
-    }
     if (description == Description.ALWAYS && !givesRows(statement)) {
       output.empty('n');
     }
-    Portal.Started started =
-        portal.started != null ? portal.started : start(portal, statement, last && work.isEmpty());
-    portal.started = started;
-    long sent = 0;
-    if (started.columns() != null) {
-      if (description != Description.NONE) {
-        describe(portal.statement.describe(started.columns()), portal.resultFormats);
-      }
-      sent =
-          portal.finished
-              ? 0
-              : sendRows(
-                  started.outcome().rows(), started.columns(), portal.resultFormats, maxRows);
-      if (maxRows > 0 && sent == maxRows) {
-        output.empty('s');
-        return;
-      }
+    requireUsable(portal.state() == Portal.State.ABORTED ? null : statement);
+    try {
+      run(portal, statement, maxRows, description, last);
+    } catch (RuntimeException | StackOverflowError e) {
+      portal.end(Portal.State.FAILED);
+      throw e;
     }
-    portal.close();
-    if (last && work.status() == Work.Status.IDLE) {
-      work.commit();
-    }
-    output.begin('C').string(started.outcome().tag(sent)).end();
   }
 
   /** Refuses, in a failed transaction, all but the statements that end it. */
-  void requireUsable(Statement statement) {
-    if (work.status() == Work.Status.FAILED
-        && !(statement instanceof SessionStatement.Commit
-            || statement instanceof SessionStatement.Rollback
-            || statement instanceof SessionStatement.RollbackTo)) {
+  void requireUsable(@Nullable SharedStatement statement) {
+    if (statement == null || !endsFailure(statement.statement())) {
+      requireNotFailed();
+    }
+  }
+
+  void requireNotFailed() {
+    if (work.status() == Work.Status.FAILED) {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
@@ -143,8 +136,78 @@ final class PortalRunner {
     output.end();
   }
 
+  private static boolean endsFailure(Statement statement) {
+    return statement instanceof SessionStatement.Commit
+        || statement instanceof SessionStatement.Rollback
+        || statement instanceof SessionStatement.RollbackTo;
+  }
+
+  private void run(
+      Portal portal,
+      SharedStatement statement,
+      int maxRows,
+      Description description,
+      boolean last) {
+    Portal.Started started;
+    try {
+      if (portal.state() != Portal.State.OPEN
+          && (portal.state() != Portal.State.FINISHED || portal.columns() == null)) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+      }
+      started = portal.start(() -> start(portal, statement, last && work.isEmpty()));
+    } catch (SqlException e) {
+      describeBeforeError(portal, statement, description);
+      throw e;
+    }
+    String tag = started.outcome().tag(0);
+    if (started.columns() != null) {
+      if (description != Description.NONE) {
+        describe(portal.statement.describe(started.columns()), portal.resultFormats);
+      }
+      long sent =
+          portal.state() == Portal.State.FINISHED
+              ? 0
+              : sendRows(
+                  started.outcome().rows(), started.columns(), portal.resultFormats, maxRows);
+      if (maxRows > 0 && sent == maxRows) {
+        output.empty('s');
+        return;
+      }
+      // PostgreSQL counts the rows of this Execute alone, even those of a RETURNING.
+      if (started.outcome().count() != Outcome.NO_COUNT) {
+        tag = started.outcome().command() + " " + sent;
+      }
+    }
+    portal.close();
+    if (last && work.status() == Work.Status.IDLE) {
+      work.commit();
+    }
+    output.begin('C').string(tag).end();
+  }
+
+  /** Sends the description that waited for a first row, where PostgreSQL sends it beforehand. */
+  private void describeBeforeError(
+      Portal portal, SharedStatement statement, Description description) {
+    Planned plan = statement.lastPlan();
+    if (description != Description.NONE
+        && plan != null
+        && plan.columns() != null
+        && !(statement.statement() instanceof Copy)
+        && (description == Description.ALWAYS || !plan.writes())) {
+      describe(portal.statement.describe(plan.columns()), portal.resultFormats);
+    }
+  }
+
   private Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
     session.advisoryLocks().requireStillHeld();
+    if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
+      return new Portal.Started(Outcome.done(commands.run(command, portal)), null);
+    }
+    batch.noteStatement();
+    if (statement.statement() instanceof Write || statement.statement() instanceof Copy.In) {
+      objects.shieldPortalsFromWrite();
+    }
     // No shard sees an EXPLAIN, so none could say that its plan is stale.
     if (statement.statement() instanceof SessionStatement.Explain) {
       session.database().refreshSchema();
@@ -156,8 +219,6 @@ final class PortalRunner {
       case Write.Insert insert when !canPlan(statement) ->
           seed(new PortalSeed(session, portal, statement, insert));
       case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
-      case SessionStatement command when !statement.isPlanned() ->
-          new Portal.Started(Outcome.done(commands.run(command)), null);
       default -> plans.start(portal, statement, alone);
     };
   }

@@ -32,7 +32,7 @@ record PortalSeed(Session session, Portal portal, SharedStatement statement, Wri
 
   @Override
   public long bytes() {
-    return statement.parsed().text().length() + portal.parameterBytes();
+    return statement.parsed().text().length() + portal.parameters.bytes();
   }
 
   @Override
@@ -56,7 +56,7 @@ record PortalSeed(Session session, Portal portal, SharedStatement statement, Wri
       session.work().requireNoDdl();
     }
     try (Execution execution =
-        new Execution(session, plan.slots(), portal.parameters(plan, session))) {
+        new Execution(session, plan.slots(), portal.parameters.values(plan))) {
       List<List<Object>> rows = new ArrayList<>();
       plan.command().run(execution).rows().drain(rows::add);
       return rows;

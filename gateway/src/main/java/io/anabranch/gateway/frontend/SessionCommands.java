@@ -14,29 +14,40 @@ final class SessionCommands {
   private final Session session;
   private final Work work;
   private final NamedObjects objects;
+  private final Batch batch;
 
-  SessionCommands(Session session, NamedObjects objects) {
+  SessionCommands(Session session, NamedObjects objects, Batch batch) {
+    this.batch = batch;
     this.session = session;
     this.work = session.work();
     this.objects = objects;
   }
 
   /** Returns the command tag. */
-  String run(SessionStatement statement) {
+  String run(SessionStatement statement, Portal portal) {
+    if (!(statement instanceof SessionStatement.Discard)) {
+      batch.noteStatement();
+    }
     return switch (statement) {
       case SessionStatement.Begin begin -> begin(begin);
       case SessionStatement.Commit _ -> end(work.status() != Work.Status.FAILED);
       case SessionStatement.Rollback _ -> end(false);
       case SessionStatement.Savepoint savepoint ->
           tagged("SAVEPOINT", () -> work.savepoint(savepoint.name()));
-      case SessionStatement.Release release ->
-          tagged("RELEASE", () -> work.release(release.name()));
-      case SessionStatement.RollbackTo target ->
-          tagged("ROLLBACK", () -> work.rollbackTo(target.name()));
-      case SessionStatement.SetTransaction set ->
-          tagged("SET", () -> setModes(set.modes(), set.session()));
-      case SessionStatement.SetSetting set ->
-          tagged("SET", () -> set(set.name(), set.value(), set.local()));
+      case SessionStatement.Release release -> release(release.name());
+      case SessionStatement.RollbackTo target -> rollbackTo(target.name());
+      case SessionStatement.SetTransaction set -> {
+        if (!set.session()) {
+          warnOutsideBlock("SET TRANSACTION");
+        }
+        yield tagged("SET", () -> setModes(set.modes(), set.session()));
+      }
+      case SessionStatement.SetSetting set -> {
+        if (set.local()) {
+          warnOutsideBlock("SET LOCAL");
+        }
+        yield tagged("SET", () -> set(set.name(), set.value(), set.local()));
+      }
       case SessionStatement.Reset reset ->
           tagged(
               "RESET",
@@ -49,7 +60,8 @@ final class SessionCommands {
               });
       case SessionStatement.Discard discard -> discard(discard.what().toUpperCase(Locale.ROOT));
       case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
-      case SessionStatement.CloseAll _ -> tagged("CLOSE CURSOR ALL", objects::closePortals);
+      case SessionStatement.CloseAll _ ->
+          tagged("CLOSE CURSOR ALL", () -> objects.closePortalsBut(portal));
       // There is no LISTEN, but pools send this whenever they take a connection back.
       case SessionStatement.UnlistenAll _ -> "UNLISTEN";
       case SessionStatement.Show _, SessionStatement.Explain _ ->
@@ -75,7 +87,29 @@ final class SessionCommands {
               SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
     }
     objects.closePortals();
+    batch.noteCommitOrRollback();
     return commit ? tagged("COMMIT", work::commit) : tagged("ROLLBACK", work::rollback);
+  }
+
+  private String release(String savepoint) {
+    work.release(savepoint);
+    objects.releasePortalsTo(work.savepointCount());
+    return "RELEASE";
+  }
+
+  private String rollbackTo(String savepoint) {
+    work.rollbackTo(savepoint);
+    objects.closePortalsFrom(work.savepointCount());
+    return "ROLLBACK";
+  }
+
+  private void warnOutsideBlock(String command) {
+    if (work.status() == Work.Status.IDLE && !batch.isStringOfStatements()) {
+      session.warn(
+          new SqlException(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              command + " can only be used in transaction blocks"));
+    }
   }
 
   private void setModes(SessionStatement.Modes modes, boolean forSession) {
@@ -110,9 +144,16 @@ final class SessionCommands {
   private String discard(String what) {
     if (what.equals("ALL")) {
       work.requireNoBlock("DISCARD ALL");
+      if (batch.hasOtherStatements()) {
+        throw new SqlException(
+            SqlState.ACTIVE_SQL_TRANSACTION,
+            "DISCARD ALL cannot share a query string or a pipeline with other statements");
+      }
+      objects.closePortals();
       objects.closeStatements();
       work.resetSettings();
       session.advisoryLocks().unlockAll();
+      work.commit();
     }
     return "DISCARD " + what;
   }

@@ -90,6 +90,11 @@ final class SharedStatement {
     }
   }
 
+  /** Returns the newest plan that has been made, without looking at the schema. */
+  @Nullable Planned lastPlan() {
+    return planned;
+  }
+
   Planned planOn(Schema schema, Session session) {
     Planned known = planned;
     if (known == null || known.schemaVersion() < schema.version()) {

@@ -38,7 +38,7 @@ public final class StatementCache {
             : Optional.empty();
     return lifted
         .flatMap(shape -> sharedPortal(shape, parsed.text(), session))
-        .orElseGet(() -> textPortal(new SharedStatement(parsed, List.of()), List.of()));
+        .orElseGet(() -> textPortal(new SharedStatement(parsed, List.of()), List.of(), session));
   }
 
   /**
@@ -61,14 +61,14 @@ public final class StatementCache {
     if (known == null) {
       statements.put(key, statement);
     }
-    return Optional.of(textPortal(statement, shape.values()));
+    return Optional.of(textPortal(statement, shape.values(), session));
   }
 
-  private static Portal textPortal(SharedStatement statement, List<byte @Nullable []> parameters) {
+  private static Portal textPortal(
+      SharedStatement statement, List<byte @Nullable []> parameters, Session session) {
     return new Portal(
         new PreparedStatement(statement, List.of(), List.of()),
-        parameters,
-        Formats.TEXT,
+        new SentParameters(parameters, Formats.TEXT, List.of(), session),
         Formats.TEXT);
   }
 

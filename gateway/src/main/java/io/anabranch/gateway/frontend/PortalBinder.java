@@ -1,0 +1,66 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.sql.syntax.Query;
+
+/** Does for a new portal what PostgreSQL does at Bind, so that each error comes when it would. */
+final class PortalBinder {
+  private final Session session;
+  private final PlanRunner plans;
+
+  PortalBinder(Session session) {
+    this.session = session;
+    this.plans = new PlanRunner(session);
+  }
+
+  /** Checks the parameters and the formats against the statement's plan. */
+  void check(Portal portal, SharedStatement statement) {
+    Planned plan = statement.plan(session);
+    try {
+      check(portal, statement, plan);
+    } catch (SqlException e) {
+      // No shard has seen the statement, so none could say that its plan is stale.
+      if (!plan.usesTables()
+          || session.database().refreshSchema().version() <= plan.schemaVersion()) {
+        throw e;
+      }
+      check(portal, statement, statement.plan(session));
+    }
+  }
+
+  /**
+   * Starts a query of tables, so that it gives the rows of this moment, whatever the client writes
+   * before it asks for them.
+   */
+  void fixRows(Portal portal, SharedStatement statement) {
+    if (!(statement.statement() instanceof Query) || !statement.plan(session).usesTables()) {
+      return;
+    }
+    session.cancellation().start(session.settings().statementTimeout());
+    session.advisoryLocks().requireStillHeld();
+    portal.workAhead(
+        () -> portal.start(() -> plans.start(portal, statement, session.work().isEmpty())));
+  }
+
+  private void check(Portal portal, SharedStatement statement, Planned plan) {
+    var values = portal.parameters.values(plan);
+    // PostgreSQL computes constants as it plans, so SELECT 1 / 0 fails before it is executed.
+    if (statement.statement() instanceof Query query
+        && query.from() == null
+        && query.unions().isEmpty()
+        && plan.slots().areAllPlainParameters()) {
+      try (Execution execution = new Execution(session, plan.slots(), values);
+          RowSource rows = plan.command().run(execution).rows()) {
+        rows.next();
+      }
+    }
+    if (plan.columns() != null) {
+      portal.resultFormats.requireFor(
+          portal.statement.expected(plan.columns()).size(), "result columns");
+    }
+  }
+}
