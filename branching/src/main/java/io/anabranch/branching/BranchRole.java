@@ -85,7 +85,7 @@ public final class BranchRole implements ShardRole {
   @Override
   public @Nullable Database database(DatabaseId id) {
     Branch branch = data().branch(id);
-    return branch == null ? null : new BranchDatabase(branch);
+    return branch == null ? null : new BranchDatabase(branch, data().isWhole());
   }
 
   @Override

@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -126,10 +127,48 @@ final class ShardPair implements AutoCloseable {
   }
 
   private void cut(DatabaseId id, java.util.function.LongFunction<Request<Done>> order) {
+    assertThat(tryCut(id, order)).isTrue();
+  }
+
+  /** Makes a cut, and returns whether the branch acted on it. */
+  boolean tryCut(DatabaseId id, java.util.function.LongFunction<Request<Done>> order) {
     long cutId = numbers.incrementAndGet();
     ask(order.apply(cutId));
     production.step(batch -> production.role.mark(batch, cutId, 0));
-    assertThat(ask(new BranchRequests.Await(id, 0, WAIT_MILLIS)).cutId()).isEqualTo(cutId);
+    return ask(new BranchRequests.Await(id, 0, WAIT_MILLIS)).cutId() == cutId;
+  }
+
+  /** Waits until the mirror has all of production, whatever the branches show. */
+  void awaitMirror() {
+    long position = production.get(() -> production.role.position(PRODUCTION));
+    until(() -> ask(new BranchRequests.Inspect()).mirror().appliedPosition() == position);
+  }
+
+  void until(BooleanSupplier condition) {
+    long deadline = scheduler.nanos() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(scheduler.nanos()).as("the time limit").isLessThan(deadline);
+      scheduler.sleep(Duration.ofMillis(5));
+    }
+  }
+
+  long position(DatabaseId id) {
+    return shardOf(id).get(() -> shardOf(id).role.position(id));
+  }
+
+  void beginLargeCommit() {
+    production.step(batch -> production.role.beginLargeCommit(batch, PRODUCTION, 0));
+  }
+
+  void endLargeCommit() {
+    production.step(batch -> production.role.endLargeCommit(batch, PRODUCTION, 0));
+  }
+
+  /** Inserts rows of table t into production in one commit. */
+  void insertTogether(List<String> rows) {
+    Table table = schema(PRODUCTION).table("t");
+    List<RowChange> changes = rows.stream().map(text -> row(table, text)).toList();
+    production.step(batch -> production.role.commit(batch, PRODUCTION, changes, 0));
   }
 
   /** Waits until a branch that is fed has all of production. */

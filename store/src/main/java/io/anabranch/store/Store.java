@@ -30,6 +30,7 @@ public interface Store extends StoreReader, AutoCloseable {
 
   Snapshot snapshot();
 
+  /** Any thread. */
   Forest forest();
 
   BuildProgress progress(TreeId tree);

@@ -37,12 +37,12 @@ class LargeBatchTest {
       Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS, INDEX, INDEX_ENTRIES);
   private static final Bytes NOTE = Bytes.utf8("note");
 
-  private final TreeMap<Bytes, Bytes> before = rows(0);
-  private final TreeMap<Bytes, Bytes> after = rows(3);
+  private final Map<Bytes, Bytes> before = rows(0);
+  private final Map<Bytes, Bytes> after = rows(3);
   @TempDir Path folder;
   private Replica replica;
 
-  private static TreeMap<Bytes, Bytes> rows(long shift) {
+  private static Map<Bytes, Bytes> rows(long shift) {
     TreeMap<Bytes, Bytes> rows = new TreeMap<>();
     for (long i = 0; i < 500; i++) {
       Bytes row = Tables.row(i / 50, i % 50, (i + shift) % 23, "row " + i);
@@ -82,9 +82,9 @@ class LargeBatchTest {
     });
   }
 
-  private void assertHolds(Replica in, TreeMap<Bytes, Bytes> rows) {
+  private void assertHolds(Replica in, Map<Bytes, Bytes> rows) {
     try (Snapshot snapshot = in.ask(Store::snapshot)) {
-      Content shadow = Content.derive(SHADOW_ROWS, rows);
+      Content shadow = Content.derive(SHADOW_ROWS, new TreeMap<>(rows));
       Content.ofRoot(rows).check(snapshot.tree(ROOT, null), "root");
       Content.ofRoot(before).check(snapshot.tree(ROOT, FREEZE), "frozen root");
       shadow.check(snapshot.tree(SHADOW, null), "shadow");

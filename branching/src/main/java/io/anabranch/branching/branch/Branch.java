@@ -70,7 +70,7 @@ public record Branch(
     if (paused) {
       return BranchRequests.Feeding.PAUSED;
     }
-    if (hold == null) {
+    if (fed != null) {
       return BranchRequests.Feeding.LIVE;
     }
     return catchUp != null

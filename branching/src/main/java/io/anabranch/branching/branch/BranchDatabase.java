@@ -13,8 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** A branch on one shard, as transactions see it. */
-public record BranchDatabase(Branch branch) implements Database {
+/**
+ * A branch on one shard, as transactions see it.
+ *
+ * @param mirrorIsWhole false while the trees that follow the mirror hold part of a transaction
+ */
+public record BranchDatabase(Branch branch, boolean mirrorIsWhole) implements Database {
   @Override
   public Schema schema() {
     return branch.schema();
@@ -39,7 +43,8 @@ public record BranchDatabase(Branch branch) implements Database {
 
   @Override
   public boolean switchPlanned() {
-    return branch.pending() != null && branch.pending().base() != null;
+    Branch.Pending pending = branch.pending();
+    return pending != null && pending.base() != null && (mirrorIsWhole || !pending.live());
   }
 
   @Override

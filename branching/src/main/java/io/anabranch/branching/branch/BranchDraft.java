@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * a new seed) that its trees cannot follow as they are. A held branch that is not paused builds
  * trees that can, and is fed again when they are complete; if its schema cannot be derived from
  * production's at all, it stays held until a rebase.
+ *
+ * <p>Every branch is also held while the mirror has only part of a transaction. No hold ends in
+ * that time, and no switch swaps to trees that follow the mirror.
  */
 public final class BranchDraft {
   private final Workbench bench;
@@ -79,6 +83,13 @@ public final class BranchDraft {
       hold(marker, mirror);
       paused = true;
       cutId = cut;
+    }
+  }
+
+  /** Holds the branch in a freeze that others share, unless it is held already. */
+  public void holdIn(FreezeId freeze, LogTail at, Tables mirror) {
+    if (hold == null) {
+      hold(freeze, at, mirror);
     }
   }
 
@@ -180,8 +191,12 @@ public final class BranchDraft {
     return Optional.of(new Base(planned.productionVersion(), tables));
   }
 
-  /** Plans whatever the changes call for, against the mirror as it now is. */
-  public Branch finish(Tables mirror) {
+  /**
+   * Plans whatever the changes call for, against the mirror as it now is.
+   *
+   * @param whole whether the mirror's trees hold only whole transactions
+   */
+  public Branch finish(Tables mirror, boolean whole) {
     Base catchUp = null;
     if (fed == null) {
       Base planned = bench.planLive(mirror, anchor, overlay.rows().schema(), Map.of()).orElse(null);
@@ -191,7 +206,7 @@ public final class BranchDraft {
         catchUp = planned;
       }
     }
-    if (fed != null && !paused) {
+    if (fed != null && !paused && whole) {
       hold = null;
     }
     Branch next =
@@ -204,17 +219,23 @@ public final class BranchDraft {
             fed,
             hold,
             catchUp,
-            pending == null ? null : plan(pending, mirror));
+            pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold())));
     HiddenKeys.carryOver(bench, original, next);
     return next;
   }
 
-  private Branch.Pending plan(Branch.Pending change, Tables mirror) {
+  /** Such a switch may be armed already, so it must stay able to swap. */
+  private boolean switchesOnHold() {
+    Branch.Pending earlier = original.pending();
+    return earlier != null && earlier.base() != null && !earlier.live();
+  }
+
+  private Branch.Pending plan(Branch.Pending change, Tables mirror, boolean staysHeld) {
     Schema schema = change.overlay().rows().schema();
     Optional<Base> live = Optional.empty();
     Optional<Base> held = Optional.empty();
     if (mirror.schema().version() >= change.anchor().productionVersion()) {
-      if (!paused) {
+      if (!staysHeld) {
         live = bench.planLive(mirror, change.anchor(), schema, keptBy(change, fed));
       }
       if (live.isEmpty() && hold != null) {
@@ -254,11 +275,18 @@ public final class BranchDraft {
    * Freezes what the branch reads, and all of production's rows, so that it can still be altered.
    */
   private void hold(LogTail at, Tables mirror) {
+    hold(new FreezeId(bench.draft().newId()), at, mirror);
+  }
+
+  private void hold(FreezeId freeze, LogTail at, Tables mirror) {
     Base base = Objects.requireNonNull(fed);
     Set<TreeId> trees = base.trees();
     mirror.placements().values().forEach(placement -> trees.add(placement.rows()));
-    Map<TreeId, TreeDef> frozen = new HashMap<>(bench.store().forest().trees());
-    frozen.keySet().retainAll(trees);
-    hold = new Hold(new FreezeId(bench.draft().newId()), at, mirror, frozen, base);
+    Map<TreeId, TreeDef> forest = bench.store().forest().trees();
+    Map<TreeId, TreeDef> frozen =
+        trees.stream()
+            .filter(forest::containsKey)
+            .collect(Collectors.toMap(tree -> tree, forest::get));
+    hold = new Hold(freeze, at, mirror, frozen, base);
   }
 }

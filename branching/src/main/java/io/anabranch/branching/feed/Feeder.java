@@ -6,21 +6,22 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
-import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +45,11 @@ public final class Feeder {
   private static final long DISK_RESERVE_BYTES = 256L << 20;
 
   private record View(
-      MirrorState mirror, MirrorData.FeedPosition feed, Store store, boolean seedFailing) {}
+      MirrorState mirror,
+      MirrorData.FeedPosition feed,
+      boolean inParts,
+      Store store,
+      boolean seedFailing) {}
 
   private record ReadAhead(long from, CompletableFuture<FeedRequests.LogPage> page) {}
 
@@ -53,6 +58,7 @@ public final class Feeder {
   private final MirrorHost host;
   private final ProductionLink production;
   private final SeedCopier copier;
+  private final FeedWriter writer;
   private final Promoter promoter;
   private final Freshness freshness;
   private final Pacing pacing;
@@ -63,12 +69,13 @@ public final class Feeder {
   private long seedWellAtNanos;
   private @Nullable ReadAhead readAhead;
   private @Nullable Meeting meeting;
-  private @Nullable CompletableFuture<Void> shadowsBuilt;
+  private @Nullable CommitSizer sizer;
 
   public Feeder(MirrorHost host, ProductionLink production, SeedCopier copier) {
     this.host = host;
     this.production = production;
     this.copier = copier;
+    writer = new FeedWriter(host);
     promoter = new Promoter(host, production);
     freshness = new Freshness(host.scheduler());
     pacing = new Pacing(host.scheduler());
@@ -86,6 +93,7 @@ public final class Feeder {
 
   public void stop() {
     stopped = true;
+    writer.stop();
     promoter.stop();
   }
 
@@ -139,10 +147,15 @@ public final class Feeder {
   }
 
   private void step() {
+    writer.settle();
     View view =
         host.onLoop(() ->
             new View(
-                host.data().mirror(), host.data().feed(), host.data().store(), copier.failing()));
+                host.data().mirror(),
+                host.data().feed(),
+                host.data().parts() != null,
+                host.data().store(),
+                copier.failing()));
     if (!view.mirror().wanted()) {
       problem = null;
       host.awaitOnLoop(() ->
@@ -194,11 +207,11 @@ public final class Feeder {
         bytes,
         checkpoint.holder(),
         checkpoint.tail().position());
-    log(new MirrorCommand.BeginSeed(checkpoint, missed));
+    writer.log(new MirrorCommand.BeginSeed(checkpoint, missed));
     Failpoints.reach("seed.begun");
     offTheLog = false;
     meeting = null;
-    shadowsBuilt = null;
+    writer.reseeded();
     seedWellAtNanos = host.scheduler().nanos();
   }
 
@@ -210,7 +223,7 @@ public final class Feeder {
     if (!seeding) {
       meet(applied);
       if (received.position() > applied) {
-        int drained = apply(readSpool(view));
+        int drained = apply(view, readSpool(view));
         applied += drained;
         busy = drained > 0;
       }
@@ -218,31 +231,33 @@ public final class Feeder {
     boolean direct = !seeding && applied == received.position();
     List<LogEntry> entries =
         fetch(received, applied, direct && meeting == null ? IDLE_WAIT : Duration.ZERO);
-    if (direct) {
-      entries = applyBacklog(entries, applied);
+    if (direct && !view.inParts()) {
+      entries = applyBacklog(view, entries, applied);
     }
-    spool(view, entries.subList(direct ? apply(entries) : 0, entries.size()));
+    spool(view, entries.subList(direct ? apply(view, entries) : 0, entries.size()));
     if (!busy && readAhead == null) {
       pacing.rest();
     }
   }
 
   /**
-   * Applies pages of commits for as long as more follow, and returns the first page that is left.
-   * One page is read while another is logged and a third applied.
+   * Applies pages of commits for as long as more follow, and returns the entries that are left. One
+   * page is read while another is logged and a third applied.
    */
-  private List<LogEntry> applyBacklog(List<LogEntry> entries, long applied) {
-    CompletableFuture<Void> previous = CompletableFuture.completedFuture(null);
-    while (readAhead != null
-        && meetingsWanted.isEmpty()
-        && entries.stream().allMatch(LogEntry::isCommit)) {
-      CompletableFuture<Void> logged = propose(new MirrorCommand.ApplyCommits(LogRun.of(entries)));
-      entries = fetch(entries.getLast().tail(), applied, Duration.ZERO);
-      host.scheduler().await(previous);
+  private List<LogEntry> applyBacklog(View view, List<LogEntry> entries, long applied) {
+    while (readAhead != null && meetingsWanted.isEmpty()) {
+      int count = sizer(view).fittingCommits(entries);
+      if (count == 0) {
+        break;
+      }
+      writer.send(new MirrorCommand.ApplyCommits(LogRun.of(entries.subList(0, count))));
+      entries =
+          count < entries.size()
+              ? entries.subList(count, entries.size())
+              : fetch(entries.getLast().tail(), applied, Duration.ZERO);
       Failpoints.reach("feed.applied");
-      previous = logged;
     }
-    host.scheduler().await(previous);
+    writer.settle();
     return entries;
   }
 
@@ -252,7 +267,7 @@ public final class Feeder {
     List<LogEntry> entries = chain(received, page.run().entries());
     freshness.heard(page, entries, applied);
     if (page.firstHeld() > received.position() + 1) {
-      fallOff("production has trimmed its log past position " + received.position());
+      fallOff("production's log cannot be read past position " + received.position());
     }
     if (!entries.isEmpty() && entries.getLast().position() < page.lastPosition()) {
       long next = entries.getLast().position() + 1;
@@ -306,23 +321,6 @@ public final class Feeder {
     return entries;
   }
 
-  /** Logs a command and waits until it is applied here. */
-  private void log(MirrorCommand command) {
-    host.scheduler().await(propose(command));
-  }
-
-  /** After its term, a feeder logs nothing. */
-  private CompletableFuture<Void> propose(MirrorCommand command) {
-    Bytes bytes = command.encode();
-    return CompletableFuture.completedFuture(bytes)
-        .thenComposeAsync(
-            _ ->
-                stopped
-                    ? CompletableFuture.failedFuture(new CallException.NotLeader(null))
-                    : host.shard().propose(bytes),
-            host.shard().loop());
-  }
-
   private void fallOff(String reason) {
     offTheLog = true;
     throw new SqlException(
@@ -337,54 +335,34 @@ public final class Feeder {
       throw new SqlException(
           SqlState.DISK_FULL, "the branch shard has no room to spool production's log");
     }
-    log(new MirrorCommand.Spool(LogRun.of(entries)));
+    writer.log(new MirrorCommand.Spool(LogRun.of(entries)));
   }
 
   /** Applies entries up to the first that must wait, and returns how many that was. */
-  private int apply(List<LogEntry> entries) {
+  private int apply(View view, List<LogEntry> entries) {
     int done = 0;
     while (done < entries.size()) {
       long limit = meeting == null ? Long.MAX_VALUE : meeting.pinned().position();
-      List<LogEntry> commits =
-          entries.stream()
-              .skip(done)
-              .takeWhile(entry -> entry.isCommit() && entry.position() <= limit)
-              .toList();
-      if (!commits.isEmpty()) {
-        log(new MirrorCommand.ApplyCommits(LogRun.of(commits)));
-        done += commits.size();
-      } else if (entries.get(done).position() <= limit && mayApply(entries.get(done))) {
-        log(new MirrorCommand.ApplyEvent(entries.get(done++).bytes()));
-      } else {
+      List<LogEntry> due =
+          entries.stream().skip(done).takeWhile(entry -> entry.position() <= limit).toList();
+      int count = due.isEmpty() ? 0 : writer.applySome(due, sizer(view));
+      if (count == 0) {
         break;
       }
+      done += count;
       Failpoints.reach("feed.applied");
       keepMeeting(entries.get(done - 1).position());
     }
     return done;
   }
 
-  /**
-   * An event may replace a branch's trees, so it waits for armed switches; a swap also waits for
-   * its shadows.
-   */
-  private boolean mayApply(LogEntry entry) {
-    boolean swap = entry.event() instanceof LogEvent.Swapped;
-    return host.onLoop(() -> {
-      if (swap) {
-        if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
-          shadowsBuilt = host.shard().awaitTrees(host.data().tables().shadowTrees());
-        }
-        if (shadowsBuilt.state() != java.util.concurrent.Future.State.SUCCESS) {
-          return false;
-        }
-      }
-      if (host.shard().switching()) {
-        return false;
-      }
-      shadowsBuilt = null;
-      return true;
-    });
+  private CommitSizer sizer(View view) {
+    Forest forest = view.store().forest();
+    Tables tables = Objects.requireNonNull(view.mirror().tables()).current();
+    if (sizer == null || !sizer.isFor(forest, tables)) {
+      sizer = new CommitSizer(forest, tables);
+    }
+    return sizer;
   }
 
   /**

@@ -29,6 +29,10 @@ public final class ProductionLink {
   private static final Duration PAGE_PATIENCE = Duration.ofSeconds(4);
   private static final Duration ANSWER_TIME = Duration.ofMillis(500);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** More than a commit may put in one entry. Only an earlier release logged larger ones. */
+  private static final int MOST_ENTRY_BYTES = 48 << 20;
+
   private final Transport transport;
   private final Scheduler scheduler;
   private final int shard;
@@ -57,7 +61,10 @@ public final class ProductionLink {
     router.call(shard, new FeedRequests.ReadLog(Long.MAX_VALUE, 0, 0));
   }
 
-  /** Reads the change log, with an oversized entry put together again. */
+  /**
+   * Reads the change log, with an oversized entry put together again. One that is too large for the
+   * heap reads as trimmed, so the mirror gets its rows with a new seed.
+   */
   public FeedRequests.LogPage readLog(long from, Duration wait) {
     FeedRequests.LogPage page = readNow(from);
     if (page.lastPosition() < from && wait.isPositive()) {
@@ -65,6 +72,9 @@ public final class ProductionLink {
     }
     if (page.bytesLeft() == 0) {
       return page;
+    }
+    if (page.run().bytes().length() + page.bytesLeft() > MOST_ENTRY_BYTES) {
+      return new FeedRequests.LogPage(from + 1, page.lastPosition(), 0, new LogRun(Bytes.EMPTY));
     }
     ByteBuffer run = ByteBuffer.allocate(page.run().bytes().length() + page.bytesLeft());
     while (page.run().bytes().length() > 0) {

@@ -59,7 +59,11 @@ public final class LogEntry {
 
   /** Returns false for a gap, a repeat or another history. */
   public boolean follows(LogTail tail) {
-    return position() == tail.position() + 1 && longAt(PREVIOUS_AT) == tail.checksum();
+    return position() == tail.position() + 1 && previousChecksum() == tail.checksum();
+  }
+
+  public long previousChecksum() {
+    return longAt(PREVIOUS_AT);
   }
 
   public long position() {

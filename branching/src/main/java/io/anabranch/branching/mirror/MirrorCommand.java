@@ -5,7 +5,9 @@ import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
+import io.anabranch.branching.log.LogTail;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.store.TreeId;
@@ -39,7 +41,19 @@ public sealed interface MirrorCommand {
   @WireTag(0x9baa56)
   record ApplyCommits(LogRun run) implements MirrorCommand {}
 
-  /** Applies one of production's markers or schema events. */
+  /** Starts on a commit that is too costly here for one command. It follows the given checksum. */
+  @WireTag(0x6d21f3)
+  record BeginParts(LogTail commit, long previousChecksum) implements MirrorCommand {}
+
+  /** Applies some of that commit's changes, the first of which has the given index. */
+  @WireTag(0x18c7b5)
+  record ApplyPart(LogTail commit, int from, List<RowChange> changes) implements MirrorCommand {}
+
+  /** Moves the mirror past that commit, if so many of its changes are applied. */
+  @WireTag(0xb4e069)
+  record EndParts(LogTail commit, int changes) implements MirrorCommand {}
+
+  /** Applies one of production's events other than a commit. */
   @WireTag(0x88dc5a)
   record ApplyEvent(Bytes entry) implements MirrorCommand {}
 

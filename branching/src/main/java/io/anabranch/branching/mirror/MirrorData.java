@@ -28,13 +28,17 @@ public final class MirrorData {
   /**
    * How far production's log has come.
    *
-   * @param applied the P of the mirror, and of every branch that is fed
+   * @param applied the position of the mirror, and the P of every branch that has no hold
    * @param received the last entry that is applied or spooled, or the end of the seed under way
    */
   public record FeedPosition(LogTail applied, LogTail received) {
     static final FeedPosition START = new FeedPosition(LogTail.START, LogTail.START);
   }
 
+  /** The commit after the applied position, while it is being applied in parts. */
+  public record Parts(LogTail commit, int changesApplied) {}
+
+  private static final MetaKey<Parts> PARTS = MetaKey.named("parts", Parts.class);
   private static final MetaKey<MirrorState> MIRROR = MetaKey.named("mirror", MirrorState.class);
   private static final MetaKey<FeedPosition> FEED = MetaKey.named("feed", FeedPosition.class);
   private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
@@ -46,6 +50,7 @@ public final class MirrorData {
   private final NavigableMap<Long, SchemaChange> history;
   private MirrorState mirror;
   private FeedPosition feed;
+  private @Nullable Parts parts;
 
   public MirrorData(Store store) {
     this.store = store;
@@ -53,6 +58,7 @@ public final class MirrorData {
     history = HISTORY.readAll(store);
     mirror = MIRROR.read(store).orElse(MirrorState.NONE);
     feed = FEED.read(store).orElse(FeedPosition.START);
+    parts = PARTS.read(store).orElse(null);
   }
 
   public Store store() {
@@ -65,6 +71,19 @@ public final class MirrorData {
 
   public FeedPosition feed() {
     return feed;
+  }
+
+  public @Nullable Parts parts() {
+    return parts;
+  }
+
+  /** Returns false while the mirror's trees hold only part of some transaction. */
+  public boolean isWhole() {
+    return isWhole(mirror.tables());
+  }
+
+  boolean isWhole(@Nullable ProductionTables tables) {
+    return parts == null && (tables == null || tables.largeCommitsOpen() == 0);
   }
 
   public Collection<BranchEntry> entries() {
@@ -122,6 +141,16 @@ public final class MirrorData {
   void put(Batch batch, FeedPosition next) {
     feed = next;
     FEED.write(batch, next);
+  }
+
+  void put(Batch batch, Parts next) {
+    parts = next;
+    PARTS.write(batch, next);
+  }
+
+  void forgetParts(Batch batch) {
+    parts = null;
+    PARTS.delete(batch);
   }
 
   void put(Batch batch, BranchEntry entry) {

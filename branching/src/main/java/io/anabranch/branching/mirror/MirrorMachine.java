@@ -57,6 +57,9 @@ public final class MirrorMachine {
       case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);
       case MirrorCommand.Spool(LogRun run) -> spool(batch, run.entries());
       case MirrorCommand.ApplyCommits(LogRun run) -> applyCommits(batch, run.entries());
+      case MirrorCommand.BeginParts begin -> beginParts(batch, begin);
+      case MirrorCommand.ApplyPart part -> applyPart(batch, part);
+      case MirrorCommand.EndParts end -> endParts(batch, end);
       case MirrorCommand.ApplyEvent(Bytes entry) -> applyEvent(batch, new LogEntry(entry));
       case MirrorCommand.CaughtUp caughtUp -> {
         if (isAwaited(caughtUp)) {
@@ -100,6 +103,7 @@ public final class MirrorMachine {
     if (!want.wanted()) {
       clearSpool(batch);
       data.forgetHistory(batch);
+      data.forgetParts(batch);
       data.put(batch, MirrorData.FeedPosition.START);
       reshape(
           batch,
@@ -148,6 +152,7 @@ public final class MirrorMachine {
     }
     ProductionTables old = data.mirror().tables();
     LogTail before = data.feed().applied();
+    data.forgetParts(batch);
     data.put(batch, new MirrorData.FeedPosition(seed.checkpoint().tail(), data.feed().received()));
     reshape(
         batch,
@@ -193,7 +198,43 @@ public final class MirrorMachine {
   }
 
   private boolean follows(LogEntry entry, LogTail applied) {
-    return data.mirror().tables() != null && data.mirror().seed() == null && entry.follows(applied);
+    return isFed() && data.parts() == null && entry.follows(applied);
+  }
+
+  private boolean isFed() {
+    return data.mirror().tables() != null && data.mirror().seed() == null;
+  }
+
+  private void beginParts(Batch batch, MirrorCommand.BeginParts begin) {
+    LogTail applied = data.feed().applied();
+    if (!isFed()
+        || data.parts() != null
+        || begin.commit().position() != applied.position() + 1
+        || begin.previousChecksum() != applied.checksum()) {
+      return;
+    }
+    boolean wasWhole = data.isWhole();
+    data.put(batch, new MirrorData.Parts(begin.commit(), 0));
+    if (wasWhole) {
+      reshape(batch, reshaping -> reshaping.holdAll(applied, begin.commit()));
+    }
+  }
+
+  private void applyPart(Batch batch, MirrorCommand.ApplyPart part) {
+    if (isFed() && new MirrorData.Parts(part.commit(), part.from()).equals(data.parts())) {
+      data.tables().write(batch, part.changes());
+      data.put(batch, new MirrorData.Parts(part.commit(), part.from() + part.changes().size()));
+    }
+  }
+
+  private void endParts(Batch batch, MirrorCommand.EndParts end) {
+    if (isFed() && new MirrorData.Parts(end.commit(), end.changes()).equals(data.parts())) {
+      data.forgetParts(batch);
+      advance(batch, end.commit());
+      if (data.isWhole()) {
+        reshape(batch, Reshaping::releaseAll);
+      }
+    }
   }
 
   private void applyCommits(Batch batch, List<LogEntry> entries) {
@@ -229,6 +270,7 @@ public final class MirrorMachine {
     LogEvent event = entry.event();
     ProductionTables old = data.tables();
     LogTail before = data.feed().applied();
+    boolean wasWhole = data.isWhole();
     advance(batch, entry.tail());
     reshape(
         batch,
@@ -237,7 +279,8 @@ public final class MirrorMachine {
           reshaping.setTables(next);
           if (event instanceof LogEvent.Marker(long cutId)) {
             for (BranchEntry branch : List.copyOf(data.entries())) {
-              if (branch.order() != null && branch.order().cutId() == cutId) {
+              // A cut inside a large commit is void, and no branch could stand at it.
+              if (wasWhole && branch.order() != null && branch.order().cutId() == cutId) {
                 obey(reshaping, branch, branch.order(), entry.tail(), next.current());
               }
             }
@@ -247,6 +290,10 @@ public final class MirrorMachine {
             data.remember(batch, old.version(), change);
             reshaping.editAll(
                 branch -> branch.follow(change, before, old.current(), next.current()));
+          } else if (event instanceof LogEvent.LargeBegun && wasWhole) {
+            reshaping.holdAll(before, entry.tail());
+          } else if (event instanceof LogEvent.LargeEnded && data.isWhole(next)) {
+            reshaping.releaseAll();
           }
         });
   }

@@ -3,8 +3,10 @@ package io.anabranch.branching.mirror;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.Workbench;
+import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
@@ -73,11 +75,30 @@ final class Reshaping {
     }
     BranchDraft next = new BranchDraft(bench, branch);
     change.accept(next);
-    data.put(batch, entry.with(next.finish(Objects.requireNonNull(tables).current())));
+    data.put(
+        batch,
+        entry.with(next.finish(Objects.requireNonNull(tables).current(), data.isWhole(tables))));
   }
 
   void editAll(Consumer<BranchDraft> change) {
     List.copyOf(data.entries()).forEach(entry -> edit(entry, change));
+  }
+
+  /**
+   * Holds every fed branch at the last whole position, just before a transaction that arrives in
+   * pieces. They share one freeze, so a tree that they share keeps its before-images once.
+   */
+  void holdAll(LogTail whole, LogTail transaction) {
+    Tables mirror = Objects.requireNonNull(tables).current();
+    FreezeId freeze = new FreezeId(draft().newId());
+    // Lag counts from this time, and the branches had everything until the transaction committed.
+    LogTail at = new LogTail(whole.position(), whole.checksum(), transaction.epochMillis());
+    editAll(branch -> branch.holdIn(freeze, at, mirror));
+  }
+
+  /** Ends the holds that only kept part of a transaction from showing. */
+  void releaseAll() {
+    editAll(_ -> {});
   }
 
   void finish() {
@@ -91,7 +112,9 @@ final class Reshaping {
         .forEach(branch -> {
           wanted.addAll(branch.trees());
           if (branch.hold() != null) {
-            freezes.put(branch.hold().freeze(), Set.copyOf(branch.hold().frozen().keySet()));
+            freezes
+                .computeIfAbsent(branch.hold().freeze(), _ -> new HashSet<>())
+                .addAll(branch.hold().frozen().keySet());
           }
         });
     batch.reshape(draft().forest(wanted, freezes));

@@ -22,7 +22,7 @@ public interface Database {
   /** Returns a table as the pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);
 
-  /** Returns false while the pending switch cannot name its trees yet. */
+  /** Returns false while the pending switch cannot name its trees yet, or may not read them. */
   boolean switchPlanned();
 
   /** Returns whether queries on the table must warn of misfits. */

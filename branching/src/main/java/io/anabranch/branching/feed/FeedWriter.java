@@ -1,0 +1,177 @@
+package io.anabranch.branching.feed;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.log.LogRun;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.mirror.BranchEntry;
+import io.anabranch.branching.mirror.MirrorCommand;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.net.CallException;
+import io.anabranch.shard.state.Trees;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns production's entries into commands of the branch shard's log, each short enough for one
+ * task of the loop. It is for the feeder's thread, during one term.
+ */
+final class FeedWriter {
+  /** How long the mirror stays whole for a branch's switch that waited, so that it can swap. */
+  private static final Duration TURN_OF_A_SWITCH = Duration.ofSeconds(2);
+
+  private final MirrorHost host;
+  private volatile boolean stopped;
+  private CompletableFuture<Void> inFlight = CompletableFuture.completedFuture(null);
+  private @Nullable CompletableFuture<Void> shadowsBuilt;
+  private long turnEndsAtNanos;
+
+  FeedWriter(MirrorHost host) {
+    this.host = host;
+    turnEndsAtNanos = host.scheduler().nanos();
+  }
+
+  /** Logs nothing from now on. Any thread. */
+  void stop() {
+    stopped = true;
+  }
+
+  /** Forgets the wait for shadows that a new seed replaces. */
+  void reseeded() {
+    shadowsBuilt = null;
+  }
+
+  /** Logs a command and waits until it is applied here. */
+  void log(MirrorCommand command) {
+    send(command);
+    settle();
+  }
+
+  /** Logs a command, and waits only for the one before it. */
+  void send(MirrorCommand command) {
+    Bytes bytes = command.encode();
+    CompletableFuture<Void> previous = inFlight;
+    inFlight =
+        CompletableFuture.completedFuture(bytes)
+            .thenComposeAsync(this::propose, host.shard().loop());
+    host.scheduler().await(previous);
+  }
+
+  /** Waits until all that was sent is applied here. */
+  void settle() {
+    CompletableFuture<Void> last = inFlight;
+    inFlight = CompletableFuture.completedFuture(null);
+    host.scheduler().await(last);
+  }
+
+  private CompletableFuture<Void> propose(Bytes command) {
+    return stopped
+        ? CompletableFuture.failedFuture(new CallException.NotLeader(null))
+        : host.shard().propose(command);
+  }
+
+  /**
+   * Applies the entries at the head of a list, and returns how many. That is none if the first must
+   * wait.
+   */
+  int applySome(List<LogEntry> entries, CommitSizer sizer) {
+    LogEntry first = entries.getFirst();
+    if (!first.isCommit()) {
+      return applyEvent(first) ? 1 : 0;
+    }
+    MirrorData.Parts parts =
+        host.onLoop(() -> Optional.ofNullable(host.data().parts())).orElse(null);
+    int count = parts == null ? sizer.fittingCommits(entries) : 0;
+    if (count == 0) {
+      return applyInParts(first, parts, sizer) ? 1 : 0;
+    }
+    log(new MirrorCommand.ApplyCommits(LogRun.of(entries.subList(0, count))));
+    return count;
+  }
+
+  /** Goes on from where an earlier try, or an earlier leader, left the commit. */
+  private boolean applyInParts(
+      LogEntry entry, MirrorData.@Nullable Parts begun, CommitSizer sizer) {
+    LogTail commit = entry.tail();
+    if (begun == null
+        && !logBetweenSwitches(
+            new MirrorCommand.BeginParts(commit, entry.previousChecksum()),
+            this::mayHoldBranches)) {
+      return false;
+    }
+    List<RowChange> changes = CommitSizer.changes(entry);
+    for (int from = begun == null ? 0 : begun.changesApplied(); from < changes.size(); ) {
+      int to = from + sizer.fittingChanges(changes.subList(from, changes.size()));
+      send(new MirrorCommand.ApplyPart(commit, from, changes.subList(from, to)));
+      Failpoints.reach("feed.part-sent");
+      from = to;
+    }
+    settle();
+    return logBetweenSwitches(new MirrorCommand.EndParts(commit, changes.size()), this::beginTurn);
+  }
+
+  private boolean applyEvent(LogEntry entry) {
+    return logBetweenSwitches(
+        new MirrorCommand.ApplyEvent(entry.bytes()),
+        switch (entry.event()) {
+          case LogEvent.Swapped _ -> this::takeBuiltShadows;
+          case LogEvent.LargeBegun _ -> this::mayHoldBranches;
+          case LogEvent.LargeEnded _ -> this::beginTurn;
+          default -> () -> true;
+        });
+  }
+
+  /**
+   * Logs a command that may replace or hold a branch's trees, unless a switch is armed or the
+   * condition fails. One task of the loop looks and proposes, so no switch arms in between.
+   */
+  private boolean logBetweenSwitches(MirrorCommand command, BooleanSupplier due) {
+    Bytes bytes = command.encode();
+    Optional<CompletableFuture<Void>> logged =
+        host.onLoop(() ->
+            !host.shard().switching() && due.getAsBoolean()
+                ? Optional.of(propose(bytes))
+                : Optional.empty());
+    logged.ifPresent(host.scheduler()::await);
+    return logged.isPresent();
+  }
+
+  private boolean takeBuiltShadows() {
+    if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
+      shadowsBuilt = host.shard().awaitTrees(host.data().tables().shadowTrees());
+    }
+    boolean built = shadowsBuilt.state() == Future.State.SUCCESS;
+    if (built) {
+      shadowsBuilt = null;
+    }
+    return built;
+  }
+
+  private boolean beginTurn() {
+    turnEndsAtNanos = host.scheduler().nanos() + TURN_OF_A_SWITCH.toNanos();
+    return true;
+  }
+
+  /** Large commits that come back to back would otherwise keep a branch's DDL from ever ending. */
+  private boolean mayHoldBranches() {
+    return !host.data().isWhole()
+        || host.scheduler().nanos() - turnEndsAtNanos >= 0
+        || host.data().entries().stream().map(BranchEntry::branch).noneMatch(this::isAboutToSwap);
+  }
+
+  private boolean isAboutToSwap(@Nullable Branch branch) {
+    return branch != null
+        && branch.pending() != null
+        && branch.pending().live()
+        && Trees.complete(host.data().store(), branch.switchTrees());
+  }
+}
