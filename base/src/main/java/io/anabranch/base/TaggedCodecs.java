@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 /** Codecs for enums and sealed interfaces, which write each choice as its {@link WireTag}. */
 final class TaggedCodecs {
   private static final int TAG_BYTES = 3;
-  private static final int MAX_TAG = (1 << 8 * TAG_BYTES) - 1;
+  private static final int MAX_TAG = (1 << (8 * TAG_BYTES)) - 1;
 
   private TaggedCodecs() {}
 
