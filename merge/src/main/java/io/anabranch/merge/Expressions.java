@@ -49,7 +49,7 @@ final class Expressions {
     return Exprs.walk(expr)
         .flatMap(node ->
             node instanceof Expr.Pinned pinned
-                ? Stream.of(pinned.environment().timeZone())
+                ? Stream.of(pinned.environment().zoneName())
                 : Stream.empty())
         .toList();
   }

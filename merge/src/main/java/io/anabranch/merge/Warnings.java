@@ -77,7 +77,7 @@ final class Warnings {
         .flatMap(column ->
             Stream.ofNullable(values.get(column.id()))
                 .flatMap(value -> Expressions.zones(value).stream())
-                .filter(zone -> !TimeZones.parse(zone).equals(Zone.UTC))
+                .filter(zone -> !TimeZones.ofSession(zone).equals(Zone.UTC))
                 .distinct()
                 .map(zone ->
                     "Column %s.%s is computed in time zone %s, not UTC."

@@ -60,7 +60,7 @@ public enum Setting {
   STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", true, only("on")),
   STATEMENT_TIMEOUT("statement_timeout", "0", false, Setting::time),
   SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, only("on")),
-  TIME_ZONE("TimeZone", "UTC", true, Setting::timeZone),
+  TIME_ZONE("TimeZone", "UTC", true, TimeZones::sessionName),
   TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, only("read committed")),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Setting::onOrOff);
 
@@ -167,22 +167,6 @@ public enum Setting {
 
   private static String onOrOff(String value) {
     return (Boolean) TextFormat.parse(Type.BOOLEAN, value, Zone.UTC) ? "on" : "off";
-  }
-
-  /** A bare number is hours east of UTC, though an offset in a zone's name counts westward. */
-  private static String timeZone(String value) {
-    if (value.matches("[+-]?\\d{1,2}(\\.\\d{1,2})?")) {
-      long minutesWest = Math.round(-60 * Double.parseDouble(value));
-      return timeZone(
-          String.format(
-              Locale.ROOT,
-              "UTC%s%02d:%02d",
-              minutesWest < 0 ? "-" : "+",
-              Math.abs(minutesWest) / 60,
-              Math.abs(minutesWest) % 60));
-    }
-    String id = TimeZones.id(value).getId();
-    return id.equalsIgnoreCase(value) ? id : value.equalsIgnoreCase("UTC") ? "UTC" : value;
   }
 
   private static SqlException invalid(String value, String expected) {

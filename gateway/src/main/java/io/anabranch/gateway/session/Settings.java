@@ -18,7 +18,7 @@ public final class Settings {
 
   private Settings(Map<Setting, String> changed) {
     this.changed = changed;
-    this.zone = TimeZones.parse(get(Setting.TIME_ZONE));
+    this.zone = TimeZones.ofSession(get(Setting.TIME_ZONE));
     this.statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
     this.lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     this.idleInTransactionTimeout =

@@ -7,7 +7,6 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
-import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -15,14 +14,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The values of one call. The typed getters are for arguments that are not NULL. */
 final class Arguments {
-  private final List<Expr> exprs;
+  private final Expr.Call call;
   private final @Nullable Object[] values;
   private final Frame frame;
 
-  Arguments(List<Expr> exprs, @Nullable Object[] values, Frame frame) {
-    this.exprs = exprs;
+  Arguments(Expr.Call call, @Nullable Object[] values, Frame frame) {
+    this.call = call;
     this.values = values;
     this.frame = frame;
+  }
+
+  /** Returns whether the function's corrections apply; see {@link Revisions}. */
+  boolean revised() {
+    return call.revision() != null;
   }
 
   int count() {
@@ -30,7 +34,7 @@ final class Arguments {
   }
 
   Type type(int index) {
-    return exprs.get(index).type();
+    return call.arguments().get(index).type();
   }
 
   @Nullable Object nullable(int index) {
@@ -88,7 +92,7 @@ final class Arguments {
   }
 
   Zone zone() {
-    return frame.environment.zone();
+    return frame.zone();
   }
 
   RandomGenerator random() {

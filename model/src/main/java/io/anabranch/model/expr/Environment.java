@@ -1,23 +1,40 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.model.type.DateTimes;
+import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Zone;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a session adds to an expression's meaning.
  *
  * @param now the timestamp that now() gives
+ * @param revision of the rules by which zones and times are read; see {@link Revisions}
  */
-public record Environment(long now, String timeZone) {
+public record Environment(long now, String timeZone, @Nullable Integer revision) {
   /** For expressions that are immutable, and so never look. */
   public static final Environment DEFAULT = new Environment(0, "UTC");
+
+  public Environment(long now, String timeZone) {
+    this(now, timeZone, Revisions.CURRENT);
+  }
 
   public static Environment at(long epochMillis, String timeZone) {
     return new Environment(DateTimes.ofEpochMillis(epochMillis), timeZone);
   }
 
   public Zone zone() {
-    return TimeZones.parse(timeZone);
+    return revision == null
+        ? new OriginalTimes(OriginalTimes.zoneNamed(timeZone))
+        : TimeZones.ofSession(timeZone);
+  }
+
+  /** Returns the name under which a session gets this zone today. */
+  public String zoneName() {
+    return zone() instanceof OriginalTimes(Zone.Fixed offset)
+            && Revisions.changedZone(timeZone, TimeZones::ofSession)
+        ? TimeZones.nameOf(offset)
+        : timeZone;
   }
 }

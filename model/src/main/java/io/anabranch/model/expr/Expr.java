@@ -37,9 +37,17 @@ public sealed interface Expr {
   @WireTag(0x7e5dfc)
   record ExactCast(Type type, Expr operand) implements Expr {}
 
-  /** A function or operator, found by its name and the types of its arguments. */
-  @WireTag(0x8affa3)
-  record Call(Type type, String function, List<Expr> arguments) implements Expr {}
+  /**
+   * A function or operator, found by its name and the types of its arguments.
+   *
+   * @param revision which of the function's corrections apply; see {@link Revisions}
+   */
+  record Call(Type type, String function, List<Expr> arguments, @Nullable Integer revision)
+      implements Expr {
+    public Call(Type type, String function, List<Expr> arguments) {
+      this(type, function, arguments, null);
+    }
+  }
 
   /** A comparison of two values of one kind, of two integers, or of text and varchar. */
   @WireTag(0x672cf0)

@@ -96,7 +96,8 @@ public final class Exprs {
       case Constant _, ColumnRef _, Parameter _ -> expr;
       case Cast cast -> new Cast(cast.type(), map.apply(cast.operand()), cast.explicit());
       case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()));
-      case Call call -> new Call(call.type(), call.function(), mapAll(call.arguments(), map));
+      case Call call ->
+          new Call(call.type(), call.function(), mapAll(call.arguments(), map), call.revision());
       case Compare compare ->
           new Compare(compare.comparison(), map.apply(compare.left()), map.apply(compare.right()));
       case And and -> new And(mapAll(and.operands(), map));

@@ -3,6 +3,7 @@ package io.anabranch.model.expr;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Zone;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Frame {
   private final RowView view;
   private final List<? extends @Nullable Object> parameters;
+  private @Nullable Environment zoned;
+  private Zone zone = Zone.UTC;
   Environment environment;
   @Nullable RandomGenerator seeded;
   boolean wasNull;
@@ -48,6 +51,15 @@ public final class Frame {
 
   @Nullable Object parameter(int index) {
     return parameters.get(index);
+  }
+
+  /** Looks the zone up once for all rows. */
+  Zone zone() {
+    if (!environment.equals(zoned)) {
+      zone = environment.zone();
+      zoned = environment;
+    }
+    return zone;
   }
 
   RandomGenerator random() {

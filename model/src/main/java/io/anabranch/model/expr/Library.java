@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableListMultimap;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
 
 /** Collects the overloads of functions. Several names, split by spaces, may share one. */
 final class Library {
@@ -21,6 +22,7 @@ final class Library {
     private Volatility volatility = Volatility.IMMUTABLE;
     private boolean variadic;
     private boolean strict = true;
+    private Predicate<List<Expr>> revised = _ -> false;
 
     private Definition(String names, Kind result, List<Kind> parameters) {
       this.names = names;
@@ -47,6 +49,12 @@ final class Library {
       return this;
     }
 
+    /** Says for which arguments the code asks {@link Arguments#revised}. */
+    Definition revised(Predicate<List<Expr>> when) {
+      revised = when;
+      return this;
+    }
+
     void as(Signature.Body body) {
       add(new Signature.OnValues(body, strict));
     }
@@ -58,7 +66,8 @@ final class Library {
     private void add(Signature.Implementation implementation) {
       for (String name : names.split(" ")) {
         signatures.put(
-            name, new Signature(name, parameters, variadic, result, volatility, implementation));
+            name,
+            new Signature(name, parameters, variadic, result, volatility, revised, implementation));
       }
     }
   }

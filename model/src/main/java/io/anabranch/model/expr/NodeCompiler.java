@@ -107,8 +107,7 @@ final class NodeCompiler {
       Object value = operand.value(frame);
       return value == null
           ? null
-          : Casts.convert(
-              from, to, value, cast.explicit(), zoned ? frame.environment.zone() : Zone.UTC);
+          : Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : Zone.UTC);
     };
   }
 
@@ -120,8 +119,7 @@ final class NodeCompiler {
       Object value = operand.value(frame);
       return value == null
           ? null
-          : Casts.convertExactly(
-              from, cast.type(), value, zoned ? frame.environment.zone() : Zone.UTC);
+          : Casts.convertExactly(from, cast.type(), value, zoned ? frame.zone() : Zone.UTC);
     };
   }
 
@@ -139,9 +137,7 @@ final class NodeCompiler {
               values[i] = arguments[i].value(frame);
               anyNull |= values[i] == null;
             }
-            return (strict && anyNull)
-                ? null
-                : body.apply(new Arguments(call.arguments(), values, frame));
+            return (strict && anyNull) ? null : body.apply(new Arguments(call, values, frame));
           };
     };
   }

@@ -3,6 +3,7 @@ package io.anabranch.model.expr;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the kinds that it takes; UNKNOWN stands for any
  * @param variadic whether the last parameter repeats
+ * @param revised whether a call with these arguments needs a revision; see {@link Revisions}
  */
 record Signature(
     String name,
@@ -17,6 +19,7 @@ record Signature(
     boolean variadic,
     Kind result,
     Volatility volatility,
+    Predicate<List<Expr>> revised,
     Implementation implementation) {
   /** How a result is computed. */
   sealed interface Implementation {}

@@ -18,6 +18,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.Interval;
+import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
@@ -25,7 +26,9 @@ import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Arithmetic on dates, timestamps and intervals. A timestamp without a zone is computed as one in
@@ -49,20 +52,41 @@ final class TimeFunctions {
         .define("current_date", DATE)
         .stable()
         .as(a -> DateTimes.dateOf(DateTimes.toLocal(a.now(), a.zone())));
-    library
-        .define("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ)
-        .as(a -> DateTimes.toLocal(a.integer(1), TimeZones.parse(a.text(0))));
-    library
-        .define("timezone", TIMESTAMPTZ, TEXT, TIMESTAMP)
-        .as(a -> DateTimes.toInstant(a.integer(1), TimeZones.parse(a.text(0))));
     library.define("to_timestamp", TIMESTAMPTZ, DOUBLE).as(a -> fromUnixSeconds(a.floating(0)));
-    library
-        .define("date_trunc", TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT)
-        .as(a -> TimeFields.truncate(a.text(0), a.integer(1), TimeZones.parse(a.text(2))));
+    defineZones(library);
     defineDates(library);
     defineTimestamps(library, TIMESTAMP, Volatility.IMMUTABLE);
     defineTimestamps(library, TIMESTAMPTZ, Volatility.STABLE);
     defineIntervals(library);
+  }
+
+  private static void defineZones(Library library) {
+    library
+        .define("timezone", TIMESTAMP, TEXT, TIMESTAMPTZ)
+        .revised(whenZoneChanged(0, TimeZones::ofClock))
+        .as(a -> DateTimes.toLocal(a.integer(1), zone(a, 0, TimeZones::ofClock)));
+    library
+        .define("timezone", TIMESTAMPTZ, TEXT, TIMESTAMP)
+        .revised(whenZoneChanged(0, TimeZones::ofClock))
+        .as(a -> DateTimes.toInstant(a.integer(1), zone(a, 0, TimeZones::ofClock)));
+    library
+        .define("timezone", TIMESTAMP, INTERVAL, TIMESTAMPTZ)
+        .as(a -> DateTimes.toLocal(a.integer(1), TimeZones.ofInterval(a.interval(0))));
+    library
+        .define("timezone", TIMESTAMPTZ, INTERVAL, TIMESTAMP)
+        .as(a -> DateTimes.toInstant(a.integer(1), TimeZones.ofInterval(a.interval(0))));
+    library
+        .define("date_trunc", TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT)
+        .revised(whenZoneChanged(2, TimeZones::ofCalendar))
+        .as(a -> TimeFields.truncate(a.text(0), a.integer(1), zone(a, 2, TimeZones::ofCalendar)));
+  }
+
+  private static Predicate<List<Expr>> whenZoneChanged(int index, Function<String, Zone> lookUp) {
+    return Revisions.whenArgument(index, String.class, name -> Revisions.changedZone(name, lookUp));
+  }
+
+  private static Zone zone(Arguments a, int index, Function<String, Zone> lookUp) {
+    return a.revised() ? lookUp.apply(a.text(index)) : OriginalTimes.zoneNamed(a.text(index));
   }
 
   private static void defineDates(Library library) {

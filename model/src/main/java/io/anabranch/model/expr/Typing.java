@@ -98,7 +98,11 @@ public final class Typing {
       Kind kind = signature.parameter(coerced.size());
       coerced.add(kind == Library.ANY ? resolved(argument) : toKind(argument, kind));
     }
-    return new Call(Type.of(signature.result()), signature.name(), List.copyOf(coerced));
+    return new Call(
+        Type.of(signature.result()),
+        signature.name(),
+        List.copyOf(coerced),
+        signature.revised().test(coerced) ? Revisions.CURRENT : null);
   }
 
   /** Compares two values. Integers of any width, and text with varchar, compare without a cast. */

@@ -38,7 +38,11 @@ public final class DateTimes {
   }
 
   public static long date(LocalDate date) {
-    return checkedDate(date.toEpochDay() - UNIX_DAYS);
+    return checkedDate(uncheckedDate(date));
+  }
+
+  static long uncheckedDate(LocalDate date) {
+    return date.toEpochDay() - UNIX_DAYS;
   }
 
   public static long date(int year, boolean beforeChrist, int month, int day) {

@@ -2,87 +2,110 @@ package io.anabranch.model.type;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import java.time.DateTimeException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.HashMap;
 import java.util.Locale;
-import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
-/** Finds time zones by the names that PostgreSQL takes. */
+/**
+ * Finds time zones by name. As in PostgreSQL, the place decides what a name means: CET is a region
+ * with summer time as a session's zone, and a fixed offset in an expression or in a time's text.
+ */
 public final class TimeZones {
-  private static final Pattern POSIX =
-      Pattern.compile("(?:[a-z]{3,5})?([+-]?)(\\d\\d?)(?::(\\d\\d))?");
-  private static final Map<String, ZoneId> BY_NAME = names();
+  private static final int MAX_NAME_LENGTH = 255;
+  private static final Pattern HOURS =
+      Pattern.compile("\\s*[+-]?(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d+)?");
+  private static final String INTERVAL = "interval";
 
   private TimeZones() {}
 
-  private static Map<String, ZoneId> names() {
-    Map<String, ZoneId> names = new HashMap<>();
-    Map.of(
-            "utc gmt z zulu wet",
-            0,
-            "cet bst",
-            1,
-            "cest eet",
-            2,
-            "eest msk",
-            3,
-            "jst",
-            9,
-            "edt",
-            -4,
-            "est cdt",
-            -5,
-            "cst mdt",
-            -6,
-            "mst pdt",
-            -7,
-            "pst",
-            -8)
-        .forEach((abbreviations, hours) -> {
-          for (String name : abbreviations.split(" ")) {
-            names.put(name, ZoneOffset.ofHours(hours));
-          }
-        });
-    return Map.copyOf(names);
+  /**
+   * Reads a session's zone: a region such as Europe/Paris, or a POSIX rule, where UTC+3 is west.
+   */
+  public static Zone ofSession(String name) {
+    return find(name).orElseThrow(() -> unknown(name));
+  }
+
+  /** Reads the zone of AT TIME ZONE, which may be an abbreviation too. */
+  public static Zone ofClock(String name) {
+    return abbreviatedOr(name, ZoneAbbreviation::zone);
+  }
+
+  /** Reads the zone of date_trunc, where an abbreviation that has changed stands for its region. */
+  public static Zone ofCalendar(String name) {
+    return abbreviatedOr(name, ZoneAbbreviation::region);
+  }
+
+  private static Zone abbreviatedOr(String name, Function<ZoneAbbreviation, Zone> meaning) {
+    return ZoneAbbreviation.named(name.toLowerCase(Locale.ROOT))
+        .map(meaning)
+        .orElseGet(() -> ofSession(name));
+  }
+
+  /** Returns the zone that lies an interval east of UTC. */
+  public static Zone.Fixed ofInterval(Interval east) {
+    if (east.months() != 0 || east.days() != 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "interval time zone \"%s\" must not include months or days"
+              .formatted(IntervalText.format(east)));
+    }
+    return new Zone.Fixed((int) (east.micros() / DateTimes.MICROS_PER_SECOND));
+  }
+
+  static Optional<Zone> find(String name) {
+    // Most sessions stay in UTC, and then need not load the JDK's rules.
+    if (name.equals("UTC")) {
+      return Optional.of(Zone.UTC);
+    }
+    return name.length() > MAX_NAME_LENGTH
+        ? Optional.empty()
+        : Regions.named(name).or(() -> PosixZone.parse(name));
   }
 
   /**
-   * Reads a region such as Europe/Paris, a common abbreviation, or a POSIX offset: UTC+3 is west.
+   * Checks a value of the TimeZone setting, and returns the name that {@link #ofSession} takes. A
+   * bare number or an interval counts east of UTC, though an offset in a name counts westward.
    */
-  public static Zone parse(String name) {
-    return Zone.of(id(name));
-  }
-
-  public static ZoneId id(String name) {
-    String lower = name.toLowerCase(Locale.ROOT);
-    ZoneId zone = BY_NAME.get(lower);
-    if (zone != null) {
-      return zone;
+  public static String sessionName(String value) {
+    if (value.length() > MAX_NAME_LENGTH) {
+      throw unknown(value);
     }
-    try {
-      Matcher posix = POSIX.matcher(lower);
-      if (posix.matches()) {
-        int seconds =
-            Integer.parseInt(posix.group(2)) * 3600
-                + (posix.group(3) == null ? 0 : Integer.parseInt(posix.group(3)) * 60);
-        return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds);
+    if (HOURS.matcher(value).matches()) {
+      return checked(new Zone.Fixed((int) (Double.parseDouble(value) * 3600)), value);
+    }
+    if (value.regionMatches(true, 0, INTERVAL, 0, INTERVAL.length())) {
+      String quoted = value.substring(INTERVAL.length()).strip();
+      if (!quoted.matches("'[^']*'")) {
+        throw unknown(value);
       }
-      return ZoneId.of(Regions.BY_LOWER_CASE.getOrDefault(lower, name));
-    } catch (DateTimeException e) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
+      return checked(
+          ofInterval(IntervalText.parse(quoted.substring(1, quoted.length() - 1))), value);
     }
+    // PostgreSQL takes a zone that is no whole minute off in 2000 for one with leap seconds.
+    if (ofSession(value).offsetAt(DateTimes.UNIX_SECONDS) % 60 != 0) {
+      throw unknown(value);
+    }
+    return value.equals("UTC")
+        ? value
+        : Regions.spelling(value).orElseGet(() -> value.toUpperCase(Locale.ROOT));
   }
 
-  /** Loaded on first use, since most sessions stay in UTC. */
-  private static final class Regions {
-    static final Map<String, String> BY_LOWER_CASE =
-        ZoneId.getAvailableZoneIds().stream()
-            .collect(Collectors.toMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
+  private static String checked(Zone.Fixed zone, String given) {
+    if (Math.abs((long) zone.offset()) >= (PosixZone.MAX_HOURS + 1) * 3600) {
+      throw unknown(given);
+    }
+    return nameOf(zone);
+  }
+
+  /** Returns the POSIX name of an offset. */
+  public static String nameOf(Zone.Fixed zone) {
+    String east = DateTimeText.formatOffset(zone.offset());
+    return "<" + east + ">" + (zone.offset() < 0 ? "+" : "-") + east.substring(1);
+  }
+
+  static SqlException unknown(String name) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE, "time zone \"" + name + "\" not recognized");
   }
 }

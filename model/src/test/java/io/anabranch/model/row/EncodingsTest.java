@@ -32,7 +32,7 @@ class EncodingsTest {
   @RepeatedTest(10)
   void valuesSurviveEveryFormat(RepetitionInfo repetition) {
     RandomValues random = new RandomValues(repetition.getCurrentRepetition());
-    Zone zone = TimeZones.parse("Europe/Amsterdam");
+    Zone zone = TimeZones.ofSession("Europe/Amsterdam");
     for (int i = 0; i < DRAWS; i++) {
       Layout layout = random.layout();
       List<Object> row = random.row(layout);

@@ -156,10 +156,7 @@ public final class Retyping {
           cast.explicit()
               ? Typing.cast(operands.getFirst(), cast.type())
               : Typing.assign(operands.getFirst(), cast.type(), "?column?");
-      case Expr.Call call ->
-          isOperator(call)
-              ? Typing.operator(call.function(), operands)
-              : Typing.function(call.function(), operands);
+      case Expr.Call call -> call(call, operands);
       case Expr.Compare compare ->
           Typing.compare(compare.comparison(), operands.getFirst(), operands.getLast());
       case Expr.And _, Expr.Or _, Expr.Not _ ->
@@ -180,6 +177,21 @@ public final class Retyping {
           Expr.Seeded _ ->
           Exprs.withChildren(node, operands);
     };
+  }
+
+  /** A call that still takes the same kinds keeps its revision, and with it its results. */
+  private static Expr call(Expr.Call call, List<Expr> operands) {
+    Expr rebuilt =
+        isOperator(call)
+            ? Typing.operator(call.function(), operands)
+            : Typing.function(call.function(), operands);
+    return rebuilt instanceof Expr.Call again && kinds(again).equals(kinds(call))
+        ? new Expr.Call(again.type(), again.function(), again.arguments(), call.revision())
+        : rebuilt;
+  }
+
+  private static List<Type.Kind> kinds(Expr.Call call) {
+    return call.arguments().stream().map(argument -> argument.type().kind()).toList();
   }
 
   public static boolean isOperator(Expr.Call call) {

@@ -1,0 +1,42 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.type.OriginalTimes;
+import io.anabranch.model.type.Zone;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Keeps stored expressions true to the rows and index entries that were computed from them. A
+ * replica computes an expression again to delete an entry, to rebuild a tree or to replay its log,
+ * so a stored expression must give the same result for ever, a wrong one or an error included.
+ *
+ * <p>A correction therefore applies only to a {@link Expr.Call} or an {@link Environment} that
+ * carries a revision. A call gets one only if the correction can matter for its arguments, so that
+ * it otherwise stays equal to a stored one, and a query still finds its index.
+ */
+final class Revisions {
+  static final int CURRENT = 1;
+
+  private Revisions() {}
+
+  /** A correction matters unless an argument is a constant for which it is known not to. */
+  static <T> Predicate<List<Expr>> whenArgument(int index, Class<T> type, Predicate<T> matters) {
+    return arguments -> {
+      if (!(arguments.get(index) instanceof Expr.Constant constant)) {
+        return true;
+      }
+      Object value = Exprs.value(constant);
+      return value != null && matters.test(type.cast(value));
+    };
+  }
+
+  static boolean changedZone(String name, Function<String, Zone> today) {
+    try {
+      return !today.apply(name).equals(OriginalTimes.zoneNamed(name));
+    } catch (SqlException _) {
+      return true;
+    }
+  }
+}
