@@ -17,7 +17,6 @@ import io.anabranch.gateway.wire.Message;
 import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -31,6 +30,7 @@ import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.sql.syntax.Copy;
@@ -48,8 +48,8 @@ import org.jspecify.annotations.Nullable;
  * session's transaction.
  *
  * <p>The input cannot be read twice, so a schema switch in mid-copy does not plan the statement
- * again: parsing keeps the columns that it began with, and each batch is carried over to the new
- * layout.
+ * again: parsing keeps the columns that it began with, and the shards translate the rows like those
+ * that they had stored.
  */
 public final class CopyIn {
   /** One batch is being filled and one is on its way, and each takes about twice its bytes. */
@@ -57,25 +57,17 @@ public final class CopyIn {
 
   private static final int SHOWN_CHARACTERS = 100;
 
-  /** How rows are inserted under one version of the schema. */
-  private record Destination(RowBatch.Target target, ShardStep step) {
-    Destination(Schema schema, Table table) {
-      this(
-          new RowBatch.Target(table),
-          ShardStep.of(schema, table, _ -> new Operation.Insert(table.id(), null, List.of())));
-    }
-  }
-
-  private record Sent(RowBatch parsed, RowBatch batch, Transaction.Running running) {}
+  private record Sent(RowBatch batch, Transaction.Running running) {}
 
   private final Session session;
   private final Copy.Options options;
   private final Table table;
   private final List<Column> columns;
   private final int[] positions;
-  private final RowBatch.Target parsedTarget;
+  private final RowBatch.Target target;
+  private final Plan plan;
   private final Zone zone;
-  private Destination destination;
+
   private @Nullable Sent sent;
   private long count;
 
@@ -86,8 +78,9 @@ public final class CopyIn {
     this.table = Planner.table(schema, statement.table());
     this.columns = CopyColumns.of(table, statement.columns());
     this.positions = columns.stream().mapToInt(column -> table.position(column.id())).toArray();
-    this.destination = new Destination(schema, table);
-    this.parsedTarget = destination.target();
+    this.target = new RowBatch.Target(table);
+    this.plan =
+        ShardStep.of(schema, table, _ -> new Operation.Insert(table.id(), null, List.of())).plan();
     this.zone = session.settings().zone();
     CopyColumns.requireAmong(names(), options.forceNotNull(), "FORCE_NOT_NULL");
     CopyColumns.requireAmong(names(), options.forceNull(), "FORCE_NULL");
@@ -117,13 +110,14 @@ public final class CopyIn {
       memory.reserve(HEAP_PER_BATCH_BYTE * RowBatch.fullBytes(execution.shardCount()), "COPY");
       load(records, defaults, execution);
       records.drain();
+      session.work().noteTablesUsed(plan.schemaVersion());
       return count;
     }
   }
 
   private void load(RecordReader records, List<Formula> defaults, Execution execution) {
     for (boolean more = true; more; ) {
-      RowBatch batch = new RowBatch(parsedTarget, execution.shardCount());
+      RowBatch batch = new RowBatch(target, execution.shardCount());
       try {
         more = fill(batch, records, defaults, execution);
       } catch (LocatedException e) {
@@ -215,19 +209,10 @@ public final class CopyIn {
         false);
   }
 
-  private void send(RowBatch parsed) {
+  private void send(RowBatch batch) {
     awaitSent();
-
-    RowBatch batch = destination.target().table().equals(table) ? parsed : carriedOver(parsed);
-    Plan plan = destination.step().plan();
-    sent =
-        new Sent(
-            parsed,
-            batch,
-            session
-                .work()
-                .transaction()
-                .start(plan, batch.route(plan.arguments(List.of(), session.work().environment()))));
+    Arguments arguments = plan.arguments(List.of(), session.work().environment());
+    sent = new Sent(batch, session.work().transaction().load(plan, batch.route(arguments)));
   }
 
   private void awaitSent() {
@@ -239,55 +224,8 @@ public final class CopyIn {
       } catch (RejectedRowException e) {
         throw located(e.error(), awaited.batch().origin(e.shard(), e.row()), "");
       } catch (StaleSchemaException e) {
-        destination =
-            new Destination(
-                e.schema(),
-                e.schema()
-                    .findTable(table.id())
-                    .orElseThrow(() ->
-                        new SqlException(
-                            SqlState.UNDEFINED_TABLE,
-                            "relation \"" + table.name() + "\" does not exist")));
-        send(awaited.parsed());
+        send(awaited.batch());
       }
-    }
-  }
-
-  /**
-   * Gives each copied value to the same column of the new layout, and every other column its
-   * default.
-   */
-  private RowBatch carriedOver(RowBatch parsed) {
-    Slots slots = new Slots(0);
-    List<Expr.Parameter> registers =
-        slots.registers(table.columns().stream().map(Column::type).toList());
-    List<Formula> formulas =
-        Formula.all(
-            destination.target().table().columns().stream()
-                .map(column ->
-                    table.findColumn(column.id()).filter(old -> old.generated() == null).isPresent()
-                        ? Typing.cast(
-                            registers.get(table.position(column.id())), column.type().unlimited())
-                        : Defaults.of(column, slots))
-                .toList());
-    List<Column> targets = destination.target().table().columns();
-    try (Execution execution = new Execution(session, slots, List.of())) {
-      RowBatch batch = new RowBatch(destination.target(), execution.shardCount());
-      parsed.forEach((row, line) -> {
-        try {
-          execution.load(registers, parsedTarget.codec().decode(row));
-          List<Object> values = Formula.evaluate(formulas, execution);
-          for (int i = 0; i < targets.size(); i++) {
-            if (values.get(i) != null) {
-              values.set(i, Values.fit(targets.get(i).type(), values.get(i), false));
-            }
-          }
-          batch.add(values, line);
-        } catch (SqlException e) {
-          throw located(e, line, "");
-        }
-      });
-      return batch;
     }
   }
 

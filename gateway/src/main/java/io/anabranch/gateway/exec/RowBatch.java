@@ -111,17 +111,6 @@ public final class RowBatch {
     return Objects.requireNonNull(parts[shard]).origins().build().get(row);
   }
 
-  public void forEach(java.util.function.ObjLongConsumer<Bytes> action) {
-    for (Part part : parts) {
-      if (part != null) {
-        ImmutableLongArray origins = part.origins().build();
-        for (int i = 0; i < origins.length(); i++) {
-          action.accept(part.rows().get(i), origins.get(i));
-        }
-      }
-    }
-  }
-
   /**
    * Returns what the shards returned for this batch: in the order of insertion, as clients expect,
    * unless rows were skipped.

@@ -47,6 +47,9 @@ final class PlanRunner {
       int mark = work.mark();
       try {
         Portal.Started started = attempt(portal, statement, plan, alone);
+        if (plan.usesTables()) {
+          work.noteTablesUsed(plan.schemaVersion());
+        }
         if (alone && plan.writes()) {
           session.services().latency().recordSince(startNanos);
         }

@@ -65,6 +65,10 @@ public final class Work {
   private @Nullable Transaction transaction;
   private @Nullable Environment environment;
   private boolean wroteRows;
+
+  /** The oldest schema in which it has used a table. Plain reads begin no transaction on shards. */
+  private long firstVersion = Long.MAX_VALUE;
+
   private Settings committed;
 
   /** What a commit would keep: the current settings without SET LOCAL. */
@@ -118,13 +122,17 @@ public final class Work {
 
   /** Returns whether a statement that ran now would be all of its transaction so far. */
   public boolean isEmpty() {
-    return status == Status.IDLE && transaction == null && ddl.isEmpty();
+    return status == Status.IDLE
+        && transaction == null
+        && ddl.isEmpty()
+        && firstVersion == Long.MAX_VALUE;
   }
 
   /** Returns the transaction on the shards, beginning it if need be. */
   public Transaction transaction() {
     if (transaction == null) {
       transaction = shards.begin();
+      transaction.dependsOn(firstVersion);
     }
     return transaction;
   }
@@ -151,6 +159,11 @@ public final class Work {
     } else {
       transaction().rollbackTo(mark);
     }
+  }
+
+  /** Notes that a statement has used tables, so that the client may hold values of this schema. */
+  public void noteTablesUsed(long schemaVersion) {
+    firstVersion = Math.min(firstVersion, schemaVersion);
   }
 
   public void noteWrite() {
@@ -239,6 +252,7 @@ public final class Work {
     savepoints.clear();
     ddl.clear();
     wroteRows = false;
+    firstVersion = Long.MAX_VALUE;
     environment = null;
     lasting = committed;
     use(committed);

@@ -17,6 +17,7 @@ import io.anabranch.protocol.sql.StatementRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.CommitPair;
 import io.anabranch.protocol.sql.StatementRequests.Committed;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Participant;
 import io.anabranch.protocol.sql.StatementRequests.Rewind;
 import io.anabranch.protocol.sql.StatementRequests.Rollback;
@@ -71,7 +72,7 @@ public final class Transaction {
   private final ClusterClient cluster;
   private final TransactionId id;
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
-  private final Map<TableId, Long> firstVersions = new HashMap<>();
+  private long firstVersion = Long.MAX_VALUE;
   private final UnsentUpdates updates = new UnsentUpdates();
   private int steps;
   private long rowsAffected;
@@ -89,15 +90,33 @@ public final class Transaction {
 
   /** Like {@link #execute(Plan, Map)}, but a query reads as of the point, if there is one. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
-    return start(plan, shards, point).await();
+    return start(plan, shards, point, null).await();
   }
 
-  /** Sends a statement, so that the caller can prepare the next while it runs. */
+  /** Sends a statement without waiting for it. */
   public Running start(Plan plan, Map<Integer, Arguments> shards) {
-    return start(plan, shards, null);
+    return start(plan, shards, null, null);
   }
 
-  private Running start(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
+  /**
+   * Sends an insert whose rows cannot be made again, so that the caller can prepare the next while
+   * it runs. Shards translate the rows if the plan's schema is no longer theirs. It is stale only
+   * if a swap interrupts it, and may then be sent again as it is.
+   */
+  public Running load(Plan plan, Map<Integer, Arguments> shards) {
+    return start(plan, shards, null, plan.operation().table());
+  }
+
+  /** Notes that later statements may hold values that were made or read in this schema. */
+  public void dependsOn(long schemaVersion) {
+    firstVersion = Math.min(firstVersion, schemaVersion);
+  }
+
+  private Running start(
+      Plan plan,
+      Map<Integer, Arguments> shards,
+      @Nullable ReadPoint point,
+      @Nullable TableId loads) {
     if (ended) {
       throw new IllegalStateException("the transaction has ended");
     }
@@ -106,16 +125,11 @@ public final class Transaction {
     if (!plan.operation().locks()) {
       return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
     }
-    TableId table = plan.operation().table();
-    long firstVersion =
-        table == null
-            ? plan.schemaVersion()
-            : firstVersions.getOrDefault(table, plan.schemaVersion());
+    var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
     shards.forEach((shard, arguments) ->
         requests.put(
-            shard,
-            new Execute(step(shard, number), session.statement(plan, arguments), firstVersion)));
+            shard, new Execute(step(shard, number), session.statement(plan, arguments), origin)));
     var calls = new HashMap<Integer, CompletableFuture<Answer>>();
     // Other statements go shard by shard, so that two of them lock in one order and cannot
     // deadlock.
@@ -289,9 +303,8 @@ public final class Transaction {
   }
 
   private Result used(Plan plan, Result result) {
-    TableId table = plan.operation().table();
-    if (table != null) {
-      firstVersions.putIfAbsent(table, plan.schemaVersion());
+    if (plan.operation().table() != null) {
+      dependsOn(plan.schemaVersion());
     }
     return result;
   }

@@ -3,6 +3,7 @@ package io.anabranch.protocol.sql;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
@@ -105,12 +106,16 @@ public final class StatementRequests {
       implements Request<Answer> {}
 
   /**
-   * Writes or locks rows in a transaction.
+   * Says in which schema a statement's values were made, in case a swap has overtaken them.
    *
-   * @param firstVersion the schema version on which the transaction first used the table
+   * @param firstVersion the schema version on which its transaction first used any table
+   * @param loads its table, if it only inserts rows that cannot be made again. The shard then
+   *     translates them, where it would otherwise say that the statement is stale.
    */
-  public record Execute(Step step, Statement statement, long firstVersion)
-      implements Request<Answer> {}
+  public record Origin(long firstVersion, @Nullable TableId loads) {}
+
+  /** Writes or locks rows in a transaction. */
+  public record Execute(Step step, Statement statement, Origin origin) implements Request<Answer> {}
 
   /** Only takes the step, which stops a running statement and undoes what is not kept. */
   public record Rewind(Step step) implements Request<Done> {}

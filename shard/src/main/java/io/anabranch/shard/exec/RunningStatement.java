@@ -8,6 +8,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.role.Database;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +41,13 @@ final class RunningStatement implements ShardTransaction.Running {
   private final Term term;
   private final ShardTransaction transaction;
   private final Statement statement;
-  private final long firstVersion;
+  private final Origin origin;
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private @Nullable RowWork work;
   private Loop.@Nullable Timer lockTimer;
   private @Nullable BackgroundScan scan;
   private List<Bytes> items = List.of();
+  private UnaryOperator<Bytes> toPresentSchema = UnaryOperator.identity();
   private int next;
   private int locksBeforeItem;
   private int failingRow = -1;
@@ -57,13 +60,13 @@ final class RunningStatement implements ShardTransaction.Running {
       Reads reads,
       ShardTransaction transaction,
       Statement statement,
-      long firstVersion) {
+      Origin origin) {
     this.term = term;
     this.transactions = transactions;
     this.reads = reads;
     this.transaction = transaction;
     this.statement = statement;
-    this.firstVersion = firstVersion;
+    this.origin = origin;
   }
 
   @Override
@@ -104,8 +107,15 @@ final class RunningStatement implements ShardTransaction.Running {
     }
     Database database = term.database(statement.database());
     if (database.schema().version() != statement.schemaVersion()) {
-      stop(new Reply.Stale(database.schema()));
-      return;
+      TableId loaded = origin.loads();
+      if (loaded == null) {
+        stop(new Reply.Stale(database.schema()));
+        return;
+      }
+      toPresentSchema =
+          transactions
+              .crossedSwaps()
+              .translatorFrom(statement.database(), statement.schemaVersion(), loaded);
     }
     switch (transactions
         .compiler()
@@ -118,18 +128,12 @@ final class RunningStatement implements ShardTransaction.Running {
   private void begin(Database database, Compiler.OnTable compiled) {
     TableId table = compiled.rules().table().id();
     Operation operation = compiled.plan().operation();
-    if (firstVersion < statement.schemaVersion()
-        && !(operation instanceof Operation.Select)
-        && firstVersion
-            < term.state()
-                .switchOf(statement.database())
-                .history()
-                .rewrittenAt()
-                .getOrDefault(table, 0L)) {
-      throw Transactions.overtaken(
-          "The values of table \""
-              + compiled.rules().table().name()
-              + "\" were rewritten after the transaction first used it.");
+    if (origin.firstVersion() < statement.schemaVersion()
+        && !(operation instanceof Operation.Select)) {
+      transactions
+          .crossedSwaps()
+          .requireSameMeaning(
+              statement.database(), compiled.rules().table(), origin.firstVersion());
     }
     transaction.use(table);
     Store store = term.shard().store();
@@ -196,7 +200,7 @@ final class RunningStatement implements ShardTransaction.Running {
   private boolean workOnItem(RowWork rows) {
     failingRow = inserts ? next : -1;
     try {
-      if (!rows.apply(items.get(next))) {
+      if (!rows.apply(toPresentSchema.apply(items.get(next)))) {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
     } catch (LockTable.Busy busy) {

@@ -79,7 +79,12 @@ public final class Statements {
         .answers()
         .answerStatementWith(
             new RunningStatement(
-                    term, transactions, reads, transaction, request.statement(), version)
+                    term,
+                    transactions,
+                    reads,
+                    transaction,
+                    request.statement(),
+                    new StatementRequests.Origin(version, null))
                 .start()
                 .thenCompose(reply ->
                     transaction.writes().isEmpty()
@@ -101,12 +106,7 @@ public final class Statements {
           .answers()
           .answerStatementWith(
               new RunningStatement(
-                      term,
-                      transactions,
-                      reads,
-                      transaction,
-                      request.statement(),
-                      request.firstVersion())
+                      term, transactions, reads, transaction, request.statement(), request.origin())
                   .start()
                   .thenCompose(reply -> {
                     // A deposed leader's writes are found out at the commit, but nothing else would

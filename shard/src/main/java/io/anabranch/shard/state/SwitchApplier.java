@@ -126,12 +126,11 @@ final class SwitchApplier {
   private static Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan) {
     var rewrittenAt = new HashMap<>(history.rewrittenAt());
     for (TableChange change : plan.change().tables()) {
-      if (change instanceof TableChange.Altered altered && Translation.rewritesValues(altered)) {
-        rewrittenAt.put(altered.after().id(), plan.fromVersion() + 1);
-      } else if (change instanceof TableChange.Dropped dropped) {
+      if (change instanceof TableChange.Dropped dropped) {
         rewrittenAt.remove(dropped.before().id());
       }
     }
+    Rewrites.in(plan.change()).forEach(table -> rewrittenAt.put(table, plan.fromVersion() + 1));
     return rewrittenAt;
   }
 

@@ -6,10 +6,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableChange.Altered;
 import io.anabranch.model.change.Translator;
-import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.RowChange;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Carries changes of rows through a schema change. It is for one thread. */
@@ -101,33 +97,5 @@ public final class Translation {
     } catch (SqlException e) {
       return null;
     }
-  }
-
-  /**
-   * Returns whether a surviving column gets a value other than its own, converted. What was read
-   * from such a table before the swap must not be written to it afterwards.
-   */
-  static boolean rewritesValues(Altered alteration) {
-    Set<ColumnId> existing =
-        alteration.before().columns().stream().map(Column::id).collect(Collectors.toSet());
-    List<Column> columns = alteration.after().columns();
-    for (int i = 0; i < columns.size(); i++) {
-      Column column = columns.get(i);
-      if (column.generated() == null
-          && existing.contains(column.id())
-          && !isConverted(alteration.rows().values().get(i), column.id())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean isConverted(Expr value, ColumnId column) {
-    return switch (value) {
-      case Expr.ColumnRef reference -> reference.column().equals(column);
-      case Expr.Cast cast -> isConverted(cast.operand(), column);
-      case Expr.Pinned pinned -> isConverted(pinned.operand(), column);
-      default -> false;
-    };
   }
 }

@@ -1,7 +1,6 @@
 package io.anabranch.shard.txn;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.role.Database;
@@ -59,9 +58,7 @@ public final class Retranslation {
           e instanceof LockTable.Busy
               ? "another transaction writes the same unique value"
               : term.shard().report(e).getMessage();
-      transactions.doom(
-          transaction,
-          Transactions.overtaken("Its writes do not fit the new schema: " + reason + "."));
+      transactions.doom(transaction, CrossedSwaps.doesNotFit(reason));
       finish();
     }
   }
@@ -70,14 +67,8 @@ public final class Retranslation {
     Database database = term.database(transaction.database());
     TableRules rules =
         transactions.compiler().rules(transaction.database(), database.schema(), change.table());
-    Bytes row = change.after();
-    if (row != null) {
-      for (Translation swap : swaps) {
-        TableChange.Altered alteration = swap.alteration(change.table());
-        row = alteration == null ? row : swap.translate(alteration, row).row();
-      }
-      rules.validate(row);
-    }
+    Bytes row =
+        change.after() == null ? null : CrossedSwaps.translate(swaps, rules, change.after());
     var access = new TableAccess(transactions, transaction, step, rules, term);
     access.write(change.key(), access.current(change.key()), row);
   }

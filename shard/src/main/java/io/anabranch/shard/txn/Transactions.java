@@ -53,6 +53,7 @@ public final class Transactions {
   private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
   private final Refusals refusals = new Refusals();
   private final Finished finished;
+  private final CrossedSwaps crossedSwaps;
   private long lastToken;
 
   public Transactions(Term term) {
@@ -60,6 +61,7 @@ public final class Transactions {
     this.locks = new LockTable(term::later, term.shard().scheduler().random().nextLong());
     this.saves = new Saves(term);
     this.finished = new Finished(term.state());
+    this.crossedSwaps = new CrossedSwaps(term, compiler);
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
     term.state()
         .prepared()
@@ -104,6 +106,10 @@ public final class Transactions {
 
   public Finished finished() {
     return finished;
+  }
+
+  public CrossedSwaps crossedSwaps() {
+    return crossedSwaps;
   }
 
   public Compiler compiler() {
@@ -256,6 +262,7 @@ public final class Transactions {
   public void swapped(DatabaseId database, SchemaChange change) {
     Schema schema = term.database(database).schema();
     var translation = new Translation(change);
+    crossedSwaps.swapped(database);
     for (ShardTransaction transaction : all()) {
       if (transaction.database().equals(database)
           && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {

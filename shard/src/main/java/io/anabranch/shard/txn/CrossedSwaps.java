@@ -1,0 +1,146 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.state.Translation;
+import io.anabranch.shard.term.Term;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule for a write that is under way at a swap: it is translated exactly like a stored row, or
+ * its transaction fails with 40001.
+ *
+ * <ul>
+ *   <li>A row that was written before the swap is translated: see {@link Retranslation}.
+ *   <li>A row that was given in the old schema and arrives after the swap, as those of a COPY do,
+ *       is translated in the same way.
+ *   <li>A statement that the swap interrupts is undone, and its gateway plans it again.
+ *   <li>A later statement may hold values that its transaction got before the swap. Those cannot be
+ *       translated, so it may write only tables in which they still mean the same.
+ * </ul>
+ */
+public final class CrossedSwaps {
+  private static final int SWAPS_KEPT = 16;
+
+  /** The swaps that altered tables between two versions of a database, by the version they left. */
+  private static final class Recent {
+    final NavigableMap<Long, Translation> swaps = new TreeMap<>();
+    long since;
+    long through;
+
+    Recent(long version) {
+      since = version;
+      through = version;
+    }
+  }
+
+  private final Term term;
+  private final Compiler compiler;
+  private final Map<DatabaseId, Recent> recent = new HashMap<>();
+
+  CrossedSwaps(Term term, Compiler compiler) {
+    this.term = term;
+    this.compiler = compiler;
+  }
+
+  /** Fails if a transaction that first used the database at a version may not write the table. */
+  public void requireSameMeaning(DatabaseId database, Table table, long firstVersion) {
+    if (firstVersion
+        < term.state().switchOf(database).history().rewrittenAt().getOrDefault(table.id(), 0L)) {
+      throw Transactions.overtaken(
+          "The values of table \""
+              + table.name()
+              + "\" were rewritten after the transaction first used a table.");
+    }
+  }
+
+  /**
+   * Returns what turns a new row of an earlier version of the schema into the row that the table
+   * would now hold, had it been stored then.
+   */
+  public UnaryOperator<Bytes> translatorFrom(DatabaseId database, long version, TableId table) {
+    Schema schema = term.database(database).schema();
+    Recent known = catchUp(database);
+    if (version < known.since) {
+      throw Transactions.overtaken("The schema changed too often while the rows were being sent.");
+    }
+    if (schema.findTable(table).isEmpty()) {
+      throw Transactions.overtaken("The table was dropped while the rows were being sent.");
+    }
+    List<Translation> swaps =
+        known.swaps.tailMap(version, true).values().stream()
+            .filter(swap -> swap.alteration(table) != null)
+            .toList();
+    if (swaps.isEmpty()) {
+      return UnaryOperator.identity();
+    }
+    var then = new TableRules(Objects.requireNonNull(swaps.getFirst().alteration(table)).before());
+    TableRules now = compiler.rules(database, schema, table);
+    return given -> {
+      Bytes stored = then.complete(given);
+      try {
+        return translate(swaps, now, stored);
+      } catch (SqlException e) {
+        throw doesNotFit(e.getMessage());
+      }
+    };
+  }
+
+  /** Takes a row through the swaps, and throws if the result does not fit the table's rules. */
+  static Bytes translate(List<Translation> swaps, TableRules rules, Bytes stored) {
+    Bytes row = stored;
+    for (Translation swap : swaps) {
+      TableChange.Altered alteration = swap.alteration(rules.table().id());
+      row = alteration == null ? row : swap.translate(alteration, row).row();
+    }
+    rules.validate(row);
+    return row;
+  }
+
+  static SqlException doesNotFit(@Nullable String reason) {
+    return Transactions.overtaken("Its writes do not fit the new schema: " + reason + ".");
+  }
+
+  /** Remembers a swap that has just been applied. The log keeps only the last of them. */
+  void swapped(DatabaseId database) {
+    recent.keySet().removeIf(other -> term.shard().role().database(other) == null);
+    catchUp(database);
+  }
+
+  private Recent catchUp(DatabaseId database) {
+    SwitchPlan last = term.state().switchOf(database).history().plan();
+    if (last == null) {
+      return new Recent(term.database(database).schema().version());
+    }
+    Recent known = recent.get(database);
+    if (known == null || known.through < last.fromVersion()) {
+      known = new Recent(last.fromVersion());
+      recent.put(database, known);
+    }
+    if (known.through == last.fromVersion()) {
+      if (last.change().tables().stream().anyMatch(TableChange.Altered.class::isInstance)) {
+        known.swaps.put(known.through, new Translation(last.change()));
+      }
+      known.through++;
+    }
+    if (known.swaps.size() > SWAPS_KEPT) {
+      known.since = known.swaps.pollFirstEntry().getKey() + 1;
+    }
+    return known;
+  }
+}
