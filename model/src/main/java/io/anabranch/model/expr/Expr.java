@@ -42,7 +42,7 @@ public sealed interface Expr {
    *
    * @param revision which of the function's corrections apply; see {@link Revisions}
    */
-  @WireTag(0x896b23)
+  @WireTag(0x8affa3)
   record Call(Type type, String function, List<Expr> arguments, @Nullable Integer revision)
       implements Expr {
     public Call(Type type, String function, List<Expr> arguments) {
