@@ -110,6 +110,10 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.CancelDdl.class,
         GATEWAYS,
         (office, gateway, request) -> office.ddl().cancel(gateway, request));
+    catalog.serve(
+        DdlRequests.RiderPrepared.class,
+        GATEWAYS,
+        (office, gateway, request) -> office.ddl().riderPrepared(gateway, request));
     return catalog;
   }
 

@@ -148,6 +148,7 @@ final class TestCatalog implements AutoCloseable {
         id(database),
         user,
         Stream.of(statements).map(text -> new DdlRequests.Statement(text, "UTC")).toList(),
+        false,
         200);
   }
 

@@ -7,7 +7,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.merge.MergeResult;
-import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.Misfit;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,12 +62,12 @@ public final class Refusals {
         name(built));
   }
 
-  static Failure notEmpty(Table table) {
+  static Failure notEmpty(String table) {
     return Failure.of(
         new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "changing table \""
-                + table.name()
+                + table
                 + "\" directly on production is not supported, because it holds rows",
             null,
             "Make the change on a branch (anabranch branch create NAME), and merge it."));

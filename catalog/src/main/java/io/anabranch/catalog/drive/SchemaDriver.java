@@ -19,6 +19,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.sql.edit.EditContext;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private static final long ROWS_FOR_A_RATE = 100_000;
 
   private static final int AUDITED_CHARACTERS = 2_000;
+
+  /** A dead gateway holds its database's other schema changes up for this long. */
+  private static final Duration RIDER_PATIENCE = Duration.ofSeconds(10);
+
   private final Leader leader;
   private final Term term;
   private final SwitchDriver driver;
@@ -65,13 +71,16 @@ final class SchemaDriver implements SwitchDriver.Owner {
         term.update(draft ->
             draft.end(task.done(draft.state().schema(database).version(), result.notices())));
       } else if (database.equals(DatabaseId.PRODUCTION)) {
-        requireEmptyTables(result.change());
-        plan(result.change(), null, result.notices());
+        plan(result.change(), null, emptyTables(result.change()), result.notices());
       } else {
         Branch.Definition now = term.state().branch(database).definition();
         SchemaChange edits = now.edits().then(result.change());
         refuseNewCounters(edits);
-        plan(result.change(), new SwitchPlan.Anchor(now.baseVersion(), edits), result.notices());
+        plan(
+            result.change(),
+            new SwitchPlan.Anchor(now.baseVersion(), edits),
+            null,
+            result.notices());
       }
     });
   }
@@ -89,7 +98,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       if (!diff.isClean()) {
         throw new Stopped(Refusals.conflict(branch.name(), diff));
       }
-      plan(diff.forBranch(), new SwitchPlan.Anchor(version, diff.forProduction()), List.of());
+      plan(diff.forBranch(), new SwitchPlan.Anchor(version, diff.forProduction()), null, List.of());
     });
   }
 
@@ -98,6 +107,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         plan(
             merged.change(),
             new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE),
+            null,
             List.of()));
   }
 
@@ -158,34 +168,43 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
   }
 
-  private void requireEmptyTables(SchemaChange change) {
+  /**
+   * Returns the tables that the change needs empty. The shards see to that until they swap, and
+   * this look only saves building a shadow in vain.
+   */
+  private Set<TableId> emptyTables(SchemaChange change) {
     Set<TableId> existing =
         change.tables().stream()
             .filter(table -> !(table instanceof TableChange.Created))
             .map(TableChange::id)
             .collect(Collectors.toSet());
     if (existing.isEmpty()) {
-      return;
+      return existing;
     }
     for (SwitchRequests.Sizes sizes :
         leader.production().askAll(new SwitchRequests.Measure(database))) {
       for (SwitchRequests.TableSize size : sizes.tables()) {
         if (size.rows() > 0 && existing.contains(size.table())) {
           throw new Stopped(
-              Refusals.notEmpty(term.state().production().current().table(size.table())));
+              Refusals.notEmpty(term.state().production().current().table(size.table()).name()));
         }
       }
     }
+    return existing;
   }
 
   private void plan(
-      SchemaChange change, SwitchPlan.@Nullable Anchor anchor, List<SqlNotice> notices) {
+      SchemaChange change,
+      SwitchPlan.@Nullable Anchor anchor,
+      @Nullable Set<TableId> mustBeEmpty,
+      List<SqlNotice> notices) {
     term.update(draft ->
         draft.put(
             new Switch(
                 draft.nextNumber(),
                 database,
-                new SwitchPlan(draft.state().schema(database).version(), change, anchor),
+                new SwitchPlan(
+                    draft.state().schema(database).version(), change, anchor, mustBeEmpty),
                 notices)));
     plannedNanos = OptionalLong.of(leader.scheduler().nanos());
   }
@@ -194,13 +213,39 @@ final class SchemaDriver implements SwitchDriver.Owner {
   public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
     SwitchDriver.Built built = build.get();
     if (built.misfitCount() > 0) {
-      throw new Stopped(Refusals.rowsDoNotFit(built));
+      throw new Stopped(
+          database.equals(DatabaseId.PRODUCTION)
+              ? Refusals.notEmpty(firstMisfit(built).table())
+              : Refusals.rowsDoNotFit(built));
     }
-    if (database.equals(DatabaseId.PRODUCTION)) {
-      // Rows may have arrived since the plan, above all if a failure held the switch up.
-      requireEmptyTables(term.state().switchOf(database).plan().change());
+    if (task.command() instanceof Task.RunDdl ddl && Boolean.TRUE.equals(ddl.rides())) {
+      awaitRider();
     }
     return true;
+  }
+
+  private static Misfit firstMisfit(SwitchDriver.Built built) {
+    return built.misfits().stream()
+        .flatMap(listing -> listing.first().stream())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /**
+   * Asks the gateway to prepare its transaction's rows, only now so that a long build locks none.
+   */
+  private void awaitRider() {
+    if (term.state().switchOf(database).rider() == null) {
+      term.update(draft -> draft.put(draft.state().switchOf(database).with(Switch.Rider.AWAITED)));
+    }
+    Predicate<CatalogState> prepared =
+        state -> state.switchOf(database).rider() == Switch.Rider.PREPARED;
+    CatalogState reached =
+        term.awaitUntil(prepared.or(state -> state.isCancelled(task)), RIDER_PATIENCE);
+    leader.checkCancelled(task);
+    if (!prepared.test(reached)) {
+      throw new Stopped(SwitchDriver.RIDER_LOST);
+    }
   }
 
   @Override

@@ -57,6 +57,14 @@ final class SwitchDriver {
     }
   }
 
+  static final Failure RIDER_LOST =
+      Failure.of(
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the transaction was rolled back because its commit took too long",
+              "Its rows and its schema change waited in vain for each other, since a node failed.",
+              "Run the transaction again."));
+
   /** A shard that has voted gives the attempt up after about this long anyway. */
   private static final Duration ARM_PATIENCE = Duration.ofSeconds(2);
 
@@ -136,7 +144,10 @@ final class SwitchDriver {
     }
   }
 
-  private static void requireAlive(List<Progress> reports) {
+  private void requireAlive(List<Progress> reports) {
+    if (current().rider() != null && any(reports, Phase.CANCELLED)) {
+      throw new Stopped(RIDER_LOST);
+    }
     for (int shard = 0; shard < reports.size(); shard++) {
       Progress report = reports.get(shard);
       if (report.phase() == Phase.FAILED || report.phase() == Phase.CANCELLED) {

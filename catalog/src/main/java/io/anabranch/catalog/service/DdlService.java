@@ -10,6 +10,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.model.expr.Environment;
@@ -18,8 +19,10 @@ import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.DdlRequests.Boarding;
 import io.anabranch.protocol.control.DdlRequests.CancelDdl;
 import io.anabranch.protocol.control.DdlRequests.DdlProgress;
+import io.anabranch.protocol.control.DdlRequests.RiderPrepared;
 import io.anabranch.protocol.control.DdlRequests.RunDdl;
 import io.anabranch.protocol.control.DdlRequests.Statement;
 import java.time.Duration;
@@ -50,7 +53,10 @@ public final class DdlService {
     Duration wait = Duration.ofMillis(Math.clamp(request.waitMillis(), 0, MAX_WAIT_MILLIS));
     if (parkedAhead(
             term.awaitUntil(
-                state -> !state.tasks().containsKey(id) || parkedAhead(state, id).isPresent(),
+                state ->
+                    !state.tasks().containsKey(id)
+                        || parkedAhead(state, id).isPresent()
+                        || awaitingRider(state, id).isPresent(),
                 wait),
             id)
         .isPresent()) {
@@ -63,12 +69,28 @@ public final class DdlService {
     Task.Result result = term.state().results().get(id);
     if (result == null) {
       ProgressBoard.Activity activity = leader.board().of(id);
-      return new DdlProgress(false, activity.done(), activity.total(), 0, List.of());
+      return new DdlProgress(
+          false,
+          activity.done(),
+          activity.total(),
+          0,
+          List.of(),
+          awaitingRider(term.state(), id)
+              .map(change -> new Boarding(change.id(), change.plan().change()))
+              .orElse(null));
     }
     if (result.failure() != null) {
       throw result.failure().toSqlException();
     }
-    return new DdlProgress(true, 0, 0, result.schemaVersion(), result.notices());
+    return new DdlProgress(true, 0, 0, result.schemaVersion(), result.notices(), null);
+  }
+
+  public Done riderPrepared(Peer gateway, RiderPrepared request) {
+    String id = taskId(gateway, request.database(), request.id());
+    term.update(draft ->
+        awaitingRider(draft.state(), id)
+            .ifPresent(change -> draft.put(change.with(Switch.Rider.PREPARED))));
+    return Done.DONE;
   }
 
   /** A cancel that overtakes its change is remembered, so that the change never starts. */
@@ -108,7 +130,7 @@ public final class DdlService {
               request.database(),
               editableName(draft.state(), request.database()),
               request.user(),
-              new Task.RunDdl(texts, Environment.DEFAULT.timeZone(), zones),
+              new Task.RunDdl(texts, Environment.DEFAULT.timeZone(), zones, request.rides()),
               false));
     } catch (ApiException refusal) {
       throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());
@@ -125,6 +147,15 @@ public final class DdlService {
     }
     Guards.requireNoMergeUnderWay(state, branch);
     return branch.name();
+  }
+
+  /** Returns the task's switch, if that waits for the rows of its transaction. */
+  private static Optional<Switch> awaitingRider(CatalogState state, String id) {
+    return Optional.ofNullable(state.tasks().get(id))
+        .filter(
+            task -> !task.cancelled() && state.queue(task.database()).getFirst().id().equals(id))
+        .map(task -> state.switches().get(task.database()))
+        .filter(change -> change.rider() == Switch.Rider.AWAITED && change.failure() == null);
   }
 
   /** A ready or blocked merge keeps production's turn until someone acts, which may take days. */

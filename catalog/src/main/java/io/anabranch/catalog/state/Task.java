@@ -50,9 +50,14 @@ public record Task(
    *
    * @param timeZone that of all statements, in a task that was stored without {@code timeZones}
    * @param timeZones that of each statement
+   * @param rides true if rows of its transaction must commit with it
    */
   @WireTag(0x4a2363)
-  public record RunDdl(List<String> statements, String timeZone, @Nullable List<String> timeZones)
+  public record RunDdl(
+      List<String> statements,
+      String timeZone,
+      @Nullable List<String> timeZones,
+      @Nullable Boolean rides)
       implements SwitchCommand {
     public String timeZoneOf(int statement) {
       return timeZones == null ? timeZone : timeZones.get(statement);

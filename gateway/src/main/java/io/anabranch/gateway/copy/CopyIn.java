@@ -75,7 +75,11 @@ public final class CopyIn {
     Schema schema = session.database().refreshSchema();
     this.session = session;
     this.options = statement.options();
+    if (session.work().creates(statement.table())) {
+      session.work().requireNoDdl();
+    }
     this.table = Planner.table(schema, statement.table());
+    session.work().requireUnchanged(table.id());
     this.columns = CopyColumns.of(table, statement.columns());
     this.positions = columns.stream().mapToInt(column -> table.position(column.id())).toArray();
     this.target = new RowBatch.Target(table);

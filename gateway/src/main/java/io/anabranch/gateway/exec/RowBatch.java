@@ -96,6 +96,16 @@ public final class RowBatch {
     add(row, target.codec.get(row, target.shardKeyPosition), origin);
   }
 
+  /** Returns the rows that belong on a shard. */
+  public List<Bytes> rowsOn(int shard) {
+    Part part = parts[shard];
+    return part == null ? List.of() : part.rows();
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
   public Map<Integer, Arguments> route(Arguments base) {
     Map<Integer, Arguments> routed = new TreeMap<>();
     for (int shard = 0; shard < parts.length; shard++) {

@@ -132,9 +132,7 @@ final class PlanRunner {
   }
 
   private void enter(Planned plan, boolean mayCommitItself) {
-    if (plan.usesTables()) {
-      work.requireNoDdl();
-    }
+
     if (plan.effect() == Planned.Effect.READS) {
       return;
     }

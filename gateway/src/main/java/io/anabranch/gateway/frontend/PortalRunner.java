@@ -244,7 +244,7 @@ final class PortalRunner {
 
   private Portal.Started copyIn(Copy.In copy) {
     work.requireWritable("COPY FROM");
-    work.requireNoDdl();
+
     work.noteWrite();
     return copied(new CopyIn(session, copy).run(input, output));
   }

@@ -6,12 +6,10 @@ import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Seed;
 import io.anabranch.gateway.session.Session;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.sql.syntax.Write;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
 
 /** A portal's INSERT, kept until its table exists. */
 record PortalSeed(Session session, Portal portal, SharedStatement statement, Write.Insert parsed)
@@ -41,14 +39,10 @@ record PortalSeed(Session session, Portal portal, SharedStatement statement, Wri
   }
 
   @Override
-  public List<List<Object>> rows(Schema schema, ToLongFunction<Column> identities) {
+  public void forEachRow(Schema schema, Consumer<List<Object>> action) {
     Planned plan =
         Planner.planRowsOf(
-            parsed,
-            statement.declaredTypes(),
-            schema,
-            session.services().cluster().shardCount(),
-            identities);
+            parsed, statement.declaredTypes(), schema, session.services().cluster().shardCount());
     if (!plan.arrayParameters().isEmpty()) {
       throw SqlException.unsupported("an array parameter in the first rows of a new table");
     }
@@ -57,14 +51,7 @@ record PortalSeed(Session session, Portal portal, SharedStatement statement, Wri
     }
     try (Execution execution =
         new Execution(session, plan.slots(), portal.parameters.values(plan))) {
-      List<List<Object>> rows = new ArrayList<>();
-      plan.command().run(execution).rows().drain(rows::add);
-      return rows;
+      plan.command().run(execution).rows().drain(action);
     }
-  }
-
-  @Override
-  public void insert() {
-    new PlanRunner(session).start(portal, statement, false).outcome().rows().close();
   }
 }

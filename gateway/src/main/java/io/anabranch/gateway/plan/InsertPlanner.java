@@ -36,13 +36,13 @@ final class InsertPlanner {
   private final List<Column> targets;
   private final List<Expr> defaults;
 
-  InsertPlanner(
-      Planning planning, Write.Insert insert, java.util.function.Function<Column, Expr> defaultOf) {
+  InsertPlanner(Planning planning, Write.Insert insert) {
     this.planning = planning;
     this.insert = insert;
     this.table = planning.table(insert.table().name());
     this.targets = Defaults.columns(table, insert.columns());
-    this.defaults = table.columns().stream().map(defaultOf).toList();
+    this.defaults =
+        table.columns().stream().map(column -> Defaults.of(column, planning.slots)).toList();
   }
 
   /** Plans the whole rows to insert, with NULL in their generated columns. */

@@ -2,13 +2,11 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.Setting;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -20,7 +18,6 @@ import io.anabranch.sql.syntax.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,27 +56,11 @@ public final class Planner {
     };
   }
 
-  /**
-   * Plans a query of the rows that an INSERT would send to the shards, with identity values from
-   * the given source.
-   */
+  /** Plans a query of the rows that an INSERT would send to the shards. */
   public static Planned planRowsOf(
-      Write.Insert insert,
-      List<@Nullable Type> declaredParameters,
-      Schema schema,
-      int shardCount,
-      ToLongFunction<Column> identities) {
+      Write.Insert insert, List<@Nullable Type> declaredParameters, Schema schema, int shardCount) {
     Planning planning = new Planning(schema, shardCount, declaredParameters, Map.of());
-    Relation rows =
-        new InsertPlanner(
-                planning,
-                insert,
-                column ->
-                    column.identity() == null
-                        ? Defaults.of(column, planning.slots)
-                        : planning.slots.computed(
-                            column.type(), _ -> identities.applyAsLong(column)))
-            .rows();
+    Relation rows = new InsertPlanner(planning, insert).rows();
     return reading(planning, "SELECT", Outcome.ROWS_SENT, new QueryPlan(List.of(), rows));
   }
 
@@ -123,8 +104,7 @@ public final class Planner {
 
   private static WritePlan write(Planning planning, Write write) {
     return switch (write) {
-      case Write.Insert insert ->
-          new InsertPlanner(planning, insert, column -> Defaults.of(column, planning.slots)).plan();
+      case Write.Insert insert -> new InsertPlanner(planning, insert).plan();
       case Write.Update update -> WritePlanner.update(planning, update);
       case Write.Delete delete -> WritePlanner.delete(planning, delete);
       case Write.Truncate truncate -> WritePlanner.truncate(planning, truncate);

@@ -1,10 +1,15 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.base.Failpoints;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
@@ -15,6 +20,9 @@ import io.anabranch.sql.syntax.TableAction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +30,17 @@ import org.jspecify.annotations.Nullable;
  * The DDL of an open transaction, which goes to the catalog at commit as one schema switch, and the
  * rows that it puts in its new tables.
  *
- * <p>Those rows can only be written after the switch. They are checked against every constraint
- * before it, so that bad data leaves nothing behind.
+ * <p>Those rows, and whatever else the transaction wrote, are prepared once the switch is built and
+ * commit exactly if it swaps. A table cannot be both written and changed, since the statements
+ * would have to see each other.
  */
 final class PendingDdl {
   /** How much has been collected. */
   record Mark(int statements, int seeds) {}
 
   private record Collected(Ddl parsed, DdlRequests.Statement sent) {}
+
+  private record Waiting(Seed seed, Settings settings) {}
 
   /** The statements so far, applied to one version of the schema. */
   private record Preview(Schema base, SchemaEditor editor) {}
@@ -38,12 +49,12 @@ final class PendingDdl {
   private static final long UNISSUED_IDS = 1 << 30;
 
   private static final int MOST_BYTES = 1 << 20;
-  private static final int TRIES = 8;
 
   private final Session session;
   private long bytes;
   private final List<Collected> statements = new ArrayList<>();
-  private final List<Seed> seeds = new ArrayList<>();
+  private final List<Waiting> seeds = new ArrayList<>();
+  private final Multiset<String> seeded = HashMultiset.create();
   private @Nullable Preview preview;
 
   PendingDdl(Session session) {
@@ -63,40 +74,58 @@ final class PendingDdl {
       preview = null;
     }
     statements.subList(mark.statements(), statements.size()).clear();
-    seeds.subList(mark.seeds(), seeds.size()).clear();
+    while (seeds.size() > mark.seeds()) {
+      seeded.remove(seeds.removeLast().seed().table());
+    }
   }
 
   void clear() {
     statements.clear();
     seeds.clear();
+    seeded.clear();
     bytes = 0;
     preview = null;
   }
 
-  /** Adds a statement, and fails at once if it does not fit the schema. */
-  void add(Parsed statement) {
-    boolean keepsRows =
-        switch (statement.statement()) {
-          case Ddl.CreateTable _, Ddl.CreateIndex _ -> true;
-          case Ddl.AlterTable alter ->
-              alter.actions().stream().allMatch(TableAction.AddConstraint.class::isInstance);
-          default -> false;
-        };
-    if (!seeds.isEmpty() && !keepsRows) {
-      throw mixed("DDL after writing rows in the same transaction");
+  /**
+   * Adds a statement, and fails at once if it does not fit the schema.
+   *
+   * @param written the tables that the transaction has written so far
+   */
+  void add(Parsed statement, Set<TableId> written) {
+    if (reshaped((Ddl) statement.statement()).stream()
+        .map(RelationName::name)
+        .anyMatch(seeded::contains)) {
+      throw afterWriting();
     }
     count(statement.text().length());
     var collected =
         new Collected(
             (Ddl) statement.statement(),
             new DdlRequests.Statement(statement.text(), session.settings().get(Setting.TIME_ZONE)));
-    check(collected).forEach(session::notice);
+    List<SqlNotice> notices = check(collected);
+    if (written.stream().anyMatch(Objects.requireNonNull(preview).editor()::changes)) {
+      preview = null;
+      throw afterWriting();
+    }
+    notices.forEach(session::notice);
     statements.add(collected);
     if (statements.size() == 1
         && statement.statement() instanceof Ddl.CreateTable create
         && !creates(create.name())) {
       clear();
     }
+  }
+
+  /** Returns the tables whose waiting rows would no longer mean the same after the statement. */
+  private static List<RelationName> reshaped(Ddl statement) {
+    return switch (statement) {
+      case Ddl.DropTable drop -> drop.names();
+      case Ddl.AlterTable alter
+          when !alter.actions().stream().allMatch(TableAction.AddConstraint.class::isInstance) ->
+          List.of(alter.name());
+      default -> List.of();
+    };
   }
 
   /**
@@ -141,7 +170,13 @@ final class PendingDdl {
 
   void add(Seed seed) {
     count(seed.bytes());
-    seeds.add(seed);
+    seeds.add(new Waiting(seed, session.settings()));
+    seeded.add(seed.table());
+  }
+
+  /** Returns whether the DDL alters or drops a table. */
+  boolean changes(TableId table) {
+    return !isEmpty() && previewOn(session.database().schema()).editor().changes(table);
   }
 
   /** Returns whether the name is sure to stand for a new, empty table once the DDL is applied. */
@@ -155,49 +190,62 @@ final class PendingDdl {
     return isEmpty() ? schema : previewOn(schema).editor().change().applyTo(schema);
   }
 
-  /** Applies the DDL, and then commits the rows. */
-  void commit() {
-    List<DdlRequests.Statement> texts = statements.stream().map(Collected::sent).toList();
-    List<Seed> waiting = List.copyOf(seeds);
-    if (!waiting.isEmpty()) {
-      SeedCheck.run(preview(), waiting);
+  /**
+   * Applies the DDL.
+   *
+   * @param transaction what must commit with it, if anything
+   * @return whether that has committed, which it has not if the DDL had nothing to change
+   */
+  boolean commit(@Nullable Transaction transaction) {
+    var boarded = new AtomicBoolean();
+    session
+        .services()
+        .schemaChanges()
+        .apply(
+            session,
+            statements.stream().map(Collected::sent).toList(),
+            transaction == null
+                ? null
+                : boarding -> {
+                  board(transaction, boarding);
+                  boarded.set(true);
+                });
+    if (hasRows() && !boarded.get()) {
+      throw overtaken();
     }
-    clear();
-    try {
-      session.services().schemaChanges().apply(session, texts);
-    } catch (SqlException e) {
-      throw e.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN && !waiting.isEmpty()
-          ? new SqlException(
-              e.state(),
-              e.getMessage(),
-              "The rows of its new tables were not inserted.",
-              "If the tables appear, insert the rows again.")
-          : e;
-    }
-    // The DDL stands now, so a cancel or a timeout could only leave the new tables empty.
-    session.cancellation().finish();
-    insert(waiting);
+    return boarded.get();
   }
 
-  /** Commits the rows, and tries again when the shards are sure to have lost them. */
-  private void insert(List<Seed> waiting) {
-    for (int tries = 1; ; tries++) {
-      try {
-        waiting.forEach(Seed::insert);
-        Failpoints.reach("ddl.rows-inserted");
-        session.work().commitRows();
-        return;
-      } catch (SqlException e) {
-        if (tries == TRIES || e.state() != SqlState.SERIALIZATION_FAILURE) {
-          throw new SqlException(
-              SqlState.STATEMENT_COMPLETION_UNKNOWN,
-              "the schema was changed, but the rows of its new tables may not have been inserted",
-              e.getMessage(),
-              "Look at the new tables: they hold all of the transaction's rows or none. If none, insert them again.");
-        }
-        session.work().endTransaction();
-      }
+  boolean hasRows() {
+    return !seeds.isEmpty();
+  }
+
+  private void board(Transaction transaction, DdlRequests.Boarding boarding) {
+    SchemaChange change = boarding.change();
+    if (change.tables().stream()
+        .map(TableChange::id)
+        .anyMatch(transaction.writtenTables()::contains)) {
+      throw overtaken();
     }
+    var rows =
+        new FirstRows(
+            session.database().schema(), change, session.services().cluster().shardCount());
+    for (Waiting waiting : seeds) {
+      session.work().withSettings(waiting.settings(), () -> rows.add(waiting.seed()));
+    }
+    transaction.ride(boarding.switchId(), rows.byShard());
+  }
+
+  static SqlException overtaken() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent schema change",
+        "Another session has created or renamed a table that the transaction writes.",
+        "Run the transaction again.");
+  }
+
+  private static SqlException afterWriting() {
+    return mixed("DDL after writing rows of its table in the same transaction");
   }
 
   static SqlException mixed(String construct) {

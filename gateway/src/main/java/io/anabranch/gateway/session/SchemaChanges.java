@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Has the catalog run DDL, and follows it through changes of leader. */
 public final class SchemaChanges {
@@ -34,11 +37,20 @@ public final class SchemaChanges {
     this.catalog = catalog;
   }
 
-  /** Applies the statements as one change, and returns its notices. */
-  List<SqlNotice> apply(Session session, List<DdlRequests.Statement> statements) {
+  /**
+   * Applies the statements as one change, and returns its notices.
+   *
+   * @param rider prepares the rows that must commit with the change, if there are any. It is called
+   *     at most once, and not if the change turns out to be empty.
+   */
+  List<SqlNotice> apply(
+      Session session,
+      List<DdlRequests.Statement> statements,
+      @Nullable Consumer<DdlRequests.Boarding> rider) {
     String id = new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
     var run =
-        new DdlRequests.RunDdl(id, session.databaseId(), session.user(), statements, POLL_MILLIS);
+        new DdlRequests.RunDdl(
+            id, session.databaseId(), session.user(), statements, rider != null, POLL_MILLIS);
 
     long lastNotice = scheduler.nanos();
     for (boolean begun = false; ; begun = true) {
@@ -48,6 +60,8 @@ public final class SchemaChanges {
       }
       if (session.cancellation().requested()) {
         ask(new DdlRequests.CancelDdl(id, session.databaseId()), true);
+      } else if (rider != null && progress.boarding() != null) {
+        board(run, rider, progress.boarding());
       } else if (progress.rowsTotal() > 0
           && scheduler.nanos() - lastNotice > NOTICE_GAP.toNanos()) {
         lastNotice = scheduler.nanos();
@@ -60,6 +74,30 @@ public final class SchemaChanges {
                     progress.rowsTotal(),
                     Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal()))));
       }
+    }
+  }
+
+  private void board(
+      DdlRequests.RunDdl run, Consumer<DdlRequests.Boarding> rider, DdlRequests.Boarding boarding) {
+    try {
+      rider.accept(boarding);
+    } catch (RuntimeException e) {
+      abandon(run, e);
+      throw e;
+    }
+    Failpoints.reach("ddl.rows-prepared");
+    ask(new DdlRequests.RiderPrepared(run.id(), run.database()), true);
+    Failpoints.reach("ddl.rows-announced");
+  }
+
+  /**
+   * The change can never swap without its rider, so this only frees the rows and the queue early.
+   */
+  private void abandon(DdlRequests.RunDdl run, RuntimeException cause) {
+    try {
+      ask(new DdlRequests.CancelDdl(run.id(), run.database()), true);
+    } catch (SqlException e) {
+      cause.addSuppressed(e);
     }
   }
 

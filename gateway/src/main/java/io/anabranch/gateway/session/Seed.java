@@ -1,13 +1,12 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Consumer;
 
 /**
- * An INSERT into a table that its own transaction creates. It waits until the DDL is committed,
- * since the shards have no such table before.
+ * An INSERT into a table that its own transaction creates. It waits for the commit, when the
+ * catalog gives the table its ids.
  */
 public interface Seed {
   String table();
@@ -15,9 +14,6 @@ public interface Seed {
   /** Returns the size of the statement and its parameters. */
   long bytes();
 
-  /** Computes the rows as they would be in this schema, without asking a shard. */
-  List<List<Object>> rows(Schema schema, ToLongFunction<Column> identities);
-
-  /** Inserts the rows, in the session's transaction. */
-  void insert();
+  /** Computes the rows for the table that has its name in this schema. */
+  void forEachRow(Schema schema, Consumer<List<Object>> action);
 }

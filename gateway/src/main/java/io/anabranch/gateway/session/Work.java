@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
@@ -16,6 +17,8 @@ import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Outside a transaction block, work ends with the query string or at Sync. BEGIN opens a block,
  * which an error leaves FAILED until it is rolled back, whole or to a savepoint.
  *
- * <p>A schema switch and a commit of rows are two separate atomic steps, so one transaction may
- * hold either but not both, save for the first rows of a new table: see {@link PendingDdl}.
+ * <p>DDL waits for the commit, and commits together with the rows: see {@link PendingDdl}.
  */
 public final class Work {
   /** Where the session stands, with the letter that ReadyForQuery gives for it. */
@@ -139,6 +141,7 @@ public final class Work {
 
   /** Runs a plan in the transaction if one has begun, and otherwise commits it by itself. */
   public Result execute(Plan plan, Map<Integer, Arguments> arguments) {
+    requireUnchanged(plan.operation().table());
     return transaction == null
         ? shards.execute(plan, arguments)
         : transaction.execute(plan, arguments);
@@ -185,29 +188,41 @@ public final class Work {
     }
   }
 
-  /** Refuses a statement on a table while DDL is waiting, whose effect it could not see. */
+  /**
+   * Refuses a statement that may need the effect of DDL that is waiting, which it could not see.
+   */
   public void requireNoDdl() {
     if (!ddl.isEmpty()) {
-      throw PendingDdl.mixed("reading or writing a table after DDL in the same transaction");
+      throw afterDdl();
     }
+  }
+
+  /** Refuses a statement on a table that the waiting DDL changes. */
+  public void requireUnchanged(@Nullable TableId table) {
+    if (table != null && ddl.changes(table)) {
+      throw afterDdl();
+    }
+  }
+
+  private static SqlException afterDdl() {
+    return PendingDdl.mixed("reading or writing a table after DDL on it in the same transaction");
   }
 
   /** Applies DDL that is alone in its transaction, and collects any other. */
   public void addDdl(Parsed statement, boolean alone) {
     requireWritable(((Ddl) statement.statement()).tag());
-    if (wroteRows) {
-      throw PendingDdl.mixed("DDL after writing rows in the same transaction");
-    }
+
     if (alone) {
       session
           .services()
           .schemaChanges()
           .apply(
               session,
-              List.of(new DdlRequests.Statement(statement.text(), current.get(Setting.TIME_ZONE))))
+              List.of(new DdlRequests.Statement(statement.text(), current.get(Setting.TIME_ZONE))),
+              null)
           .forEach(session::notice);
     } else {
-      ddl.add(statement);
+      ddl.add(statement, transaction == null ? Set.of() : transaction.writtenTables());
     }
   }
 
@@ -233,7 +248,7 @@ public final class Work {
   public void commit() {
     try {
       if (!ddl.isEmpty()) {
-        ddl.commit();
+        commitDdl();
       }
       boolean timed = wroteRows && transaction != null;
       long startNanos = timed ? session.services().scheduler().nanos() : 0;
@@ -308,12 +323,31 @@ public final class Work {
     }
   }
 
+  private void commitDdl() {
+    Transaction rider = ddl.hasRows() ? transaction() : transaction;
+    if (ddl.commit(rider)) {
+      transaction = null;
+      Objects.requireNonNull(rider).arrived();
+    }
+  }
+
+  /** Does the work of an earlier statement, under the settings that it had. */
+  void withSettings(Settings earlier, Runnable work) {
+    Settings present = current;
+    use(earlier);
+    try {
+      work.run();
+    } finally {
+      use(present);
+    }
+  }
+
   private void use(Settings settings) {
     current = settings;
     shards.lockTimeout(settings.lockTimeout());
   }
 
-  void endTransaction() {
+  private void endTransaction() {
     Transaction ending = transaction;
     transaction = null;
     if (ending != null) {

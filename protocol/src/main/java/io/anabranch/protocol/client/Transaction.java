@@ -1,5 +1,7 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
@@ -20,6 +22,7 @@ import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Participant;
 import io.anabranch.protocol.sql.StatementRequests.Rewind;
+import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.StatementRequests.Rollback;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Step;
@@ -31,6 +34,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -72,8 +76,13 @@ public final class Transaction {
   private final ClusterClient cluster;
   private final TransactionId id;
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
+  private final Map<Integer, Ride> riding = new HashMap<>(0);
   private long firstVersion = Long.MAX_VALUE;
   private final UnsentUpdates updates = new UnsentUpdates();
+
+  /** The tables that it has written, each with the first step that did. */
+  private final Map<TableId, Integer> written = new HashMap<>();
+
   private int steps;
   private long rowsAffected;
   private boolean ended;
@@ -125,6 +134,9 @@ public final class Transaction {
     if (!plan.operation().locks()) {
       return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
     }
+    if (plan.operation().table() != null && !(plan.operation() instanceof Operation.Select)) {
+      written.putIfAbsent(plan.operation().table(), number);
+    }
     var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
     shards.forEach((shard, arguments) ->
@@ -151,6 +163,7 @@ public final class Transaction {
 
   /** Undoes the statements since a savepoint, and frees their locks. */
   public void rollbackTo(int mark) {
+    written.values().removeIf(step -> step > mark);
     updates.rollbackTo(mark);
     int number = ++steps;
     var calls = new ArrayList<CompletableFuture<Done>>();
@@ -188,9 +201,62 @@ public final class Transaction {
     }
   }
 
+  /** Returns the tables on which it has run writes that are not undone. */
+  public Set<TableId> writtenTables() {
+    return Collections.unmodifiableSet(written.keySet());
+  }
+
+  /**
+   * Prepares on every shard, to commit exactly if a schema switch swaps. If this fails, the switch
+   * must not be allowed to.
+   *
+   * @param firstRows by shard, rows of the tables that the switch creates
+   */
+  public void ride(long switchId, Map<Integer, Map<TableId, List<Bytes>>> firstRows) {
+    int number = ++steps;
+    firstRows.keySet().forEach(this::join);
+    var calls = new ArrayList<CompletableFuture<Done>>();
+    parts.forEach((shard, part) -> {
+      if (part.hasEffects() || firstRows.containsKey(shard)) {
+        var ride =
+            new Ride(
+                step(shard, number),
+                session.database().id(),
+                switchId,
+                firstRows.getOrDefault(shard, Map.of()),
+                cluster.seen(shard));
+        riding.put(shard, ride);
+        calls.add(cluster.router().call(shard, ride));
+      }
+    });
+    calls.forEach(cluster::await);
+  }
+
+  /** Ends a transaction that has committed with its switch. */
+  public void arrived() {
+    var receipts = new ArrayList<CompletableFuture<Committed>>();
+    riding.forEach((shard, ride) ->
+        receipts.add(
+            cluster
+                .router()
+                .call(
+                    shard,
+                    new Commit(ride.step(), List.of(), Router.PATIENCE, ride.seen(), true))));
+    // The commit stands whatever these answer, so a shard that has just failed only lacks its
+    // position.
+    var positions = new TreeMap<Integer, Long>();
+    for (Committed committed : cluster.await(Futures.successes(receipts))) {
+      positions.putAll(committed.positions());
+    }
+    session.committed(positions);
+    riding.keySet().forEach(this::leave);
+    riding.clear();
+    end(true);
+  }
+
   /** Ends the transaction without effect. Does nothing if it has ended. */
   public void rollback() {
-    end(true);
+    end(riding.isEmpty());
   }
 
   /**

@@ -1,10 +1,12 @@
 package io.anabranch.protocol.control;
 
 import io.anabranch.base.SqlNotice;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What gateways send to any catalog node to change a schema. A node that does not lead throws
@@ -23,10 +25,23 @@ public final class DdlRequests {
    *
    * @param id unique across gateways and their restarts
    * @param user the session's user, for the audit log
+   * @param rides whether the transaction has rows or locks that must commit with the change. The
+   *     change then waits, once it is built, for {@link RiderPrepared}.
    */
   public record RunDdl(
-      String id, DatabaseId database, String user, List<Statement> statements, int waitMillis)
+      String id,
+      DatabaseId database,
+      String user,
+      List<Statement> statements,
+      boolean rides,
+      int waitMillis)
       implements Request<DdlProgress> {}
+
+  /** Says that every shard has prepared the transaction's rows, so the change may swap. */
+  public record RiderPrepared(String id, DatabaseId database) implements Request<Done> {}
+
+  /** A switch that is built, and waits for its transaction's rows. */
+  public record Boarding(long switchId, SchemaChange change) {}
 
   /**
    * Asks the change to stop. RunDdl then fails with 57014, unless the change was already decided.
@@ -43,5 +58,6 @@ public final class DdlRequests {
       long rowsCopied,
       long rowsTotal,
       long schemaVersion,
-      List<SqlNotice> notices) {}
+      List<SqlNotice> notices,
+      @Nullable Boarding boarding) {}
 }

@@ -10,6 +10,7 @@ import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -166,6 +167,16 @@ public final class StatementRequests {
       return new Commit(step, others, patience, seen, true);
     }
   }
+
+  /**
+   * Prepares a transaction that holds DDL, to commit exactly if the switch of that DDL swaps. Once
+   * the switch has ended, a repeated {@link Commit} gives the position.
+   *
+   * @param firstRows this shard's rows of the tables that the switch creates
+   */
+  public record Ride(
+      Step step, DatabaseId database, long switchId, Map<TableId, List<Bytes>> firstRows, Seen seen)
+      implements Request<Done> {}
 
   /** Commits on this shard and on one other, which decides. This shard passes the decision on. */
   public record CommitPair(Step step, Seen seen, int decider, Commit decision)

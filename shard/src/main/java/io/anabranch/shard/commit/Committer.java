@@ -81,7 +81,8 @@ public final class Committer {
         });
   }
 
-  CompletableFuture<Long> prepare(ShardTransaction transaction, int decider) {
+  CompletableFuture<Long> prepare(
+      ShardTransaction transaction, int decider, Prepared.@Nullable Rider rider) {
     return whenAdmitted(
         transaction,
         false,
@@ -99,7 +100,7 @@ public final class Committer {
           return term.propose(
               new ShardCommand.Prepare(
                   transaction.id(),
-                  new Prepared(transaction.database(), decider, changes, otherLocks)));
+                  new Prepared(transaction.database(), decider, changes, otherLocks, rider)));
         });
   }
 

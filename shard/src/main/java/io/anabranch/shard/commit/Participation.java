@@ -6,8 +6,10 @@ import io.anabranch.base.SqlException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.StampRequests.Stamp;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.Receipt;
@@ -21,6 +23,7 @@ import io.anabranch.shard.txn.Transactions;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The other side of a commit across shards: it promises, and then does as the decider says. */
 public final class Participation {
@@ -42,10 +45,16 @@ public final class Participation {
 
   public CompletableFuture<Stamp> prepare(PeerRequests.Prepare request) {
     // A read at a lower stamp may have been fenced before the prepare, and would then miss it.
-    return prepareOnce(request).thenApply(_ -> new Stamp(term.state().stamp()));
+    return prepareOnce(request, null).thenApply(_ -> new Stamp(term.state().stamp()));
   }
 
-  private CompletableFuture<Done> prepareOnce(PeerRequests.Prepare request) {
+  /** Prepares a transaction that a schema switch decides. Its caller must also conclude it. */
+  public CompletableFuture<Done> prepareRider(Step step, Prepared.Rider rider) {
+    return prepareOnce(new PeerRequests.Prepare(step, SwitchRequests.DECISION_SHARD), rider);
+  }
+
+  private CompletableFuture<Done> prepareOnce(
+      PeerRequests.Prepare request, Prepared.@Nullable Rider rider) {
     ShardTransaction known = transactions.find(request.step().transaction());
     CompletableFuture<Done> answer = known == null ? null : known.answers().prepare();
     if (answer != null) {
@@ -56,7 +65,7 @@ public final class Participation {
         .answers()
         .answerPrepareWith(
             committer
-                .prepare(transaction, request.decider())
+                .prepare(transaction, request.decider(), rider)
                 .whenComplete((_, failure) -> {
                   if (failure != null && Futures.cause(failure) instanceof SqlException reason) {
                     transactions.refuse(transaction, reason);
@@ -97,6 +106,7 @@ public final class Participation {
     for (ShardTransaction transaction : transactions.prepared()) {
       Prepared record = term.state().prepared().get(transaction.id());
       if (record != null
+          && record.rider() == null
           && transaction.countIdleTick() >= INQUIRY_TICKS
           && inquiring.add(transaction.id())) {
         inquire(transaction.id(), record.decider())

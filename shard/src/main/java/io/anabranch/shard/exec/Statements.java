@@ -95,11 +95,7 @@ public final class Statements {
 
   public CompletableFuture<Answer> execute(Execute request) {
     Step step = request.step();
-    if (step.token() == 0
-        && transactions.find(step.transaction()) == null
-        && !transactions.finished().contains(step.transaction())) {
-      transactions.begin(step.transaction(), request.statement().database(), false);
-    }
+    transactions.beginIfNew(step, request.statement().database());
     ShardTransaction transaction = transactions.enter(step);
     if (transaction.answers().statement() == null) {
       transaction

@@ -23,6 +23,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.switching.Gates;
 import io.anabranch.shard.switching.ReplicaSurvey;
+import io.anabranch.shard.switching.Riders;
 import io.anabranch.shard.switching.Switches;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.Term;
@@ -58,6 +59,7 @@ public final class Leader {
   final PairCommit pairs;
   final Deadlocks deadlocks;
   final Switches switches;
+  final Riders riders;
 
   private final Succession succession;
   private final Orphans orphans;
@@ -86,7 +88,8 @@ public final class Leader {
     pairs = new PairCommit(term, transactions, participation, cuts);
     deadlocks = new Deadlocks(term, transactions);
     orphans = new Orphans(term, transactions);
-    switches = new Switches(term, gates, cuts, survey);
+    riders = new Riders(term, transactions, participation, cuts);
+    switches = new Switches(term, gates, cuts, survey, riders);
     gates.resume();
     term.later(this::tick);
   }
@@ -177,6 +180,7 @@ public final class Leader {
 
     coordinator.tick();
     participation.tick();
+    riders.tick();
     deadlocks.tick();
     pressure.tick();
     if (++ticks % PURGE_TICKS == 0) {

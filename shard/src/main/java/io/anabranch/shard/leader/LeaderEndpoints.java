@@ -110,6 +110,7 @@ public final class LeaderEndpoints {
         StatementRequests.CommitPair.class,
         gateways,
         (leader, request) -> leader.pairs.commit(request));
+    serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders.ride(request));
     serveAtOnce(
         StatementRequests.KeepAlive.class,
         gateways,
@@ -198,7 +199,9 @@ public final class LeaderEndpoints {
     serve(
         SwitchRequests.Finish.class, catalog, (leader, request) -> leader.switches.finish(request));
     serve(
-        SwitchRequests.Cancel.class, catalog, (leader, request) -> leader.switches.cancel(request));
+        SwitchRequests.Cancel.class,
+        deciders,
+        (leader, request) -> leader.switches.cancel(request));
     read(
         SwitchRequests.Measure.class,
         catalog,

@@ -6,23 +6,56 @@ import io.anabranch.protocol.DatabaseId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A transaction that awaits another shard's decision.
  *
  * @param changes always in the database's present schema: a swap translates them
  * @param locks the row and advisory locks that the changes do not imply
+ * @param rider set if a schema switch decides it, in place of the decider
  */
 public record Prepared(
-    DatabaseId database, int decider, List<RowChange> changes, List<LockKey> locks) {
+    DatabaseId database,
+    int decider,
+    List<RowChange> changes,
+    List<LockKey> locks,
+    @Nullable Rider rider) {
+
+  /**
+   * Ties a transaction to the switch of its own DDL.
+   *
+   * @param firstRows rows of the tables that the switch creates, which join the changes at the swap
+   * @param swapped whether the switch has swapped here, so that the transaction is committed
+   */
+  public record Rider(long switchId, List<RowChange> firstRows, boolean swapped) {}
+
+  /** Returns whether it waits for a switch that has not swapped here. */
+  public boolean awaitsSwap() {
+    return rider != null && !rider.swapped();
+  }
+
+  /** Returns this transaction after a swap, which commits it if it rides that switch. */
+  Prepared after(long switchId, Translation translation) {
+    Prepared translated = affectedBy(translation) ? translate(translation) : this;
+    if (rider == null || rider.switchId() != switchId) {
+      return translated;
+    }
+    List<RowChange> all =
+        Stream.concat(translated.changes.stream(), rider.firstRows().stream()).toList();
+    return new Prepared(
+        database, decider, all, translated.locks, new Rider(switchId, List.of(), true));
+  }
+
   /** Returns whether it wrote or locked rows of a table that a swap changes. */
-  boolean affectedBy(Translation translation) {
+  private boolean affectedBy(Translation translation) {
     return changes.stream().anyMatch(change -> translation.affects(change.table()))
         || locks.stream().anyMatch(lock -> !survives(lock, translation));
   }
 
   /** Returns this transaction in the new schema. An armed shard prepares only what fits it. */
-  Prepared translate(Translation translation) {
+  private Prepared translate(Translation translation) {
     var translated = new ArrayList<RowChange>();
     var byNewKey = new HashMap<LockKey, Integer>();
     for (RowChange old : changes) {
@@ -38,7 +71,7 @@ public record Prepared(
       }
     }
     List<LockKey> kept = locks.stream().filter(lock -> survives(lock, translation)).toList();
-    return new Prepared(database, decider, translated, kept);
+    return new Prepared(database, decider, translated, kept, rider);
   }
 
   private static boolean survives(LockKey lock, Translation translation) {

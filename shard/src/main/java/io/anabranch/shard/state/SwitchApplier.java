@@ -107,9 +107,10 @@ final class SwitchApplier {
     SwitchPlan plan = Objects.requireNonNull(present.plan());
     var translation = new Translation(plan.change());
     for (var entry : List.copyOf(state.prepared().all().entrySet())) {
-      if (entry.getValue().database().equals(swap.database())
-          && entry.getValue().affectedBy(translation)) {
-        state.prepared().put(batch, entry.getKey(), entry.getValue().translate(translation));
+      if (entry.getValue().database().equals(swap.database())) {
+        state
+            .prepared()
+            .put(batch, entry.getKey(), entry.getValue().after(swap.switchId(), translation));
       }
     }
     long position = role.swap(batch, swap.database(), swap.epochMillis());

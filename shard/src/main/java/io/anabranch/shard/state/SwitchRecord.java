@@ -66,8 +66,12 @@ public record SwitchRecord(
     return switchId == id && phase == Phase.ARMED && attempt == anAttempt;
   }
 
+  public SwitchPlan activePlan() {
+    return Objects.requireNonNull(plan, "the switch has ended");
+  }
+
   public SchemaChange change() {
-    return Objects.requireNonNull(plan, "the switch has ended").change();
+    return activePlan().change();
   }
 
   /** Returns an attempt's decision, once a {@link ShardCommand.Decide} for it has been applied. */

@@ -45,9 +45,14 @@ public final class Undecided {
     return stampIfCommitted;
   }
 
-  /** Returns whether a read must show it. It must have concluded. */
+  /**
+   * Returns whether a read must show it. It must have concluded. One that rides a switch shows with
+   * the new schema, whatever the stamps.
+   */
   public boolean isVisible(ReadAt at) {
     OptionalLong stamp = stampIfCommitted.resultNow();
-    return stamp.isPresent() && (at.oneShard() || stamp.getAsLong() <= at.stamp());
+    return stamp.isPresent()
+        && !prepared.awaitsSwap()
+        && (at.oneShard() || stamp.getAsLong() <= at.stamp());
   }
 }

@@ -79,7 +79,7 @@ final class Attempt {
     this.switchId = record.switchId();
     this.number = number;
     this.change = record.change();
-    this.check = new FitCheck(term, transactions.locks(), database, change);
+    this.check = new FitCheck(term, transactions.locks(), database, record.activePlan());
   }
 
   boolean is(long id, long attempt) {

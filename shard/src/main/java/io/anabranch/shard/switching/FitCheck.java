@@ -2,13 +2,13 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange.Altered;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.query.Violations;
@@ -37,23 +37,26 @@ final class FitCheck {
   private final Term term;
   private final LockTable locks;
   private final DatabaseId database;
+  private final SwitchPlan plan;
   private final Translation translation;
   private final Map<TableId, TableRules> newRules = new HashMap<>();
 
   /** A new primary key or unique value, and the table that it is in now. */
   private record Claim(TableId table, UniqueValue value) {}
 
-  FitCheck(Term term, LockTable locks, DatabaseId database, SchemaChange change) {
+  FitCheck(Term term, LockTable locks, DatabaseId database, SwitchPlan plan) {
+    this.plan = plan;
     this.term = term;
     this.locks = locks;
     this.database = database;
-    this.translation = new Translation(change);
+    this.translation = new Translation(plan.change());
   }
 
-  /** Returns how many of the changes are to tables that the switch alters. */
+  /** Returns how many of the changes are to tables that the switch alters, or needs empty. */
   long touching(List<RowChange> changes) {
     return changes.stream()
-        .filter(change -> translation.alteration(change.table()) != null)
+        .filter(change ->
+            translation.alteration(change.table()) != null || plan.requiresEmpty(change.table()))
         .count();
   }
 
@@ -61,6 +64,9 @@ final class FitCheck {
    * Returns whether the changes fit, which needs complete shadows, and if so locks their claims.
    */
   boolean fits(ShardTransaction transaction, List<RowChange> changes) {
+    if (changes.stream().anyMatch(change -> plan.requiresEmpty(change.table()))) {
+      return false;
+    }
     int kept = transaction.locks().size();
     try {
       if (claims(changes).stream()

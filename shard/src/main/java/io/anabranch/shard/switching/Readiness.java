@@ -1,8 +1,13 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.shard.role.Database;
@@ -14,7 +19,9 @@ import io.anabranch.store.Store;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -105,15 +112,38 @@ final class Readiness {
   /** Lists the misfits as of now. On a branch that may take a scan, so it runs off the loop. */
   CompletableFuture<Misfit.Listing> misfits(DatabaseId id) {
     Database database = term.database(id);
+    SwitchPlan plan = term.state().switchOf(id).activePlan();
     Snapshot snapshot = term.shard().store().snapshot();
     return term.onLoop(
         term.shard()
             .scheduler()
             .offload(() -> {
               try (snapshot) {
-                return database.switchMisfits(snapshot, MISFITS_LISTED);
+                return unwantedRow(plan, database, snapshot)
+                    .orElseGet(() -> database.switchMisfits(snapshot, MISFITS_LISTED));
               }
             }));
+  }
+
+  /** Any row is a misfit in a table that must be empty. */
+  private static Optional<Misfit.Listing> unwantedRow(
+      SwitchPlan plan, Database database, Snapshot snapshot) {
+    for (Table table : database.schema().tables()) {
+      if (plan.requiresEmpty(table.id())) {
+        try (RowCursor rows = database.table(table.id(), snapshot).scan(KeyRange.ALL, false)) {
+          if (rows.next()) {
+            var misfit =
+                new Misfit(
+                    table.name(),
+                    List.of(),
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "the table holds rows");
+            return Optional.of(new Misfit.Listing(1, List.of(misfit)));
+          }
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   void forget(DatabaseId id) {

@@ -29,10 +29,12 @@ public final class Switches {
   private final Gates gates;
   private final Cuts cuts;
   private final Readiness readiness;
+  private final Riders riders;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
 
-  public Switches(Term term, Gates gates, Cuts cuts, ReplicaSurvey survey) {
+  public Switches(Term term, Gates gates, Cuts cuts, ReplicaSurvey survey, Riders riders) {
+    this.riders = riders;
     this.term = term;
     this.gates = gates;
     this.cuts = cuts;
@@ -170,6 +172,7 @@ public final class Switches {
     }
     return finished
         .thenCompose(_ -> term.settled())
+        .thenCompose(_ -> riders.settle())
         .thenCompose(_ -> report(id, request.switchId()));
   }
 
@@ -199,7 +202,7 @@ public final class Switches {
           }
           Failpoints.reach("switch.cancelled");
           changed();
-          return progress(id, request.switchId());
+          return riders.settle().thenCompose(_ -> progress(id, request.switchId()));
         });
   }
 

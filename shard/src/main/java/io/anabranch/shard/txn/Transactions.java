@@ -142,6 +142,15 @@ public final class Transactions {
     return add(id, database, autocommit);
   }
 
+  /** Begins the transaction of a step that may be its first here, unless it has come and gone. */
+  public void beginIfNew(Step step, DatabaseId database) {
+    if (step.token() == 0
+        && find(step.transaction()) == null
+        && !finished.contains(step.transaction())) {
+      begin(step.transaction(), database, false);
+    }
+  }
+
   /** Takes a step in a transaction that is here. Fails with 40001 if it is lost or has moved on. */
   public ShardTransaction enter(Step step) {
     ShardTransaction transaction = all.get(step.transaction());
@@ -273,7 +282,8 @@ public final class Transactions {
         prepared.stream()
             .filter(transaction ->
                 transaction.database().equals(database)
-                    && transaction.tables().stream().anyMatch(translation::affects))
+                    && (transaction.tables().stream().anyMatch(translation::affects)
+                        || rides(transaction)))
             .toList();
     // Locks in the old schema's terms could pass for locks in the new one's.
     translated.forEach(transaction ->
@@ -298,6 +308,11 @@ public final class Transactions {
       }
       transaction.memory().close();
     }
+  }
+
+  private boolean rides(ShardTransaction transaction) {
+    Prepared record = term.state().prepared().get(transaction.id());
+    return record != null && record.rider() != null;
   }
 
   private void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {

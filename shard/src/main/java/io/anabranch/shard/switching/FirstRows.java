@@ -1,0 +1,46 @@
+package io.anabranch.shard.switching;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.query.TableRules.UniqueValue;
+import io.anabranch.shard.query.Violations;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the rows of tables that do not exist yet, and so can collide only with each other. */
+final class FirstRows {
+  private FirstRows() {}
+
+  /** Returns the rows as inserts, or throws the rule that one of them breaks. Any thread. */
+  static List<RowChange> checked(SchemaChange change, Map<TableId, List<Bytes>> rows) {
+    var inserts = new ArrayList<RowChange>();
+    var taken = new HashSet<UniqueValue>();
+    for (TableChange created : change.tables()) {
+      if (created instanceof TableChange.Created(Table table) && rows.containsKey(table.id())) {
+        var rules = new TableRules(table);
+        for (Bytes given : rows.get(table.id())) {
+          Bytes row = rules.complete(given);
+          Bytes key = rules.key(row);
+          take(taken, new UniqueValue(table.primaryKey().id(), key), rules, row);
+          rules.uniqueValues(row).forEach(value -> take(taken, value, rules, row));
+          inserts.add(new RowChange(table.id(), key, null, row));
+        }
+      }
+    }
+    return inserts;
+  }
+
+  private static void take(Set<UniqueValue> taken, UniqueValue value, TableRules rules, Bytes row) {
+    if (!taken.add(value)) {
+      throw Violations.unique(rules, value.index(), row);
+    }
+  }
+}

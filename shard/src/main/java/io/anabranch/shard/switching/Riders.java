@@ -1,0 +1,128 @@
+package io.anabranch.shard.switching;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.sql.StatementRequests.Ride;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.commit.Participation;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.term.PeerRequests.Conclude;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Transactions that hold DDL. Each is prepared like a participant of any commit, but its decision
+ * is that of its DDL's switch: it commits if this shard swaps, and aborts if the switch ends in any
+ * other way. So the rows and the schema change together, whoever dies.
+ */
+public final class Riders {
+  /** Prepared rows can be neither read nor written, so they wait only so long for the catalog. */
+  private static final int PATIENCE_TICKS = 200;
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Participation participation;
+  private final Cuts cuts;
+  private final Set<TransactionId> givingUp = new HashSet<>();
+
+  public Riders(Term term, Transactions transactions, Participation participation, Cuts cuts) {
+    this.term = term;
+    this.transactions = transactions;
+    this.participation = participation;
+    this.cuts = cuts;
+  }
+
+  public CompletableFuture<Done> ride(Ride request) {
+    cuts.observe(request.seen());
+    SchemaChange change = requireUnderWay(request).change();
+    return term.onLoop(
+            term.shard().scheduler().offload(() -> FirstRows.checked(change, request.firstRows())))
+        .thenCompose(rows -> {
+          requireUnderWay(request);
+          term.shard()
+              .role()
+              .admit(
+                  request.database(),
+                  rows.stream()
+                      .mapToLong(row -> Objects.requireNonNull(row.after()).length())
+                      .sum());
+          transactions.beginIfNew(request.step(), request.database());
+          return participation.prepareRider(
+              request.step(), new Prepared.Rider(request.switchId(), rows, false));
+        });
+  }
+
+  /** Concludes those whose switch has ended here. */
+  CompletableFuture<Void> settle() {
+    var conclusions = new ArrayList<CompletableFuture<?>>();
+    riders()
+        .forEach((id, record) -> {
+          Prepared.Rider rider = Objects.requireNonNull(record.rider());
+          if (rider.swapped()) {
+            conclusions.add(participation.conclude(new Conclude(id, true, 0, 0)));
+          } else if (!isUnderWay(record.database(), rider.switchId())) {
+            conclusions.add(participation.conclude(Conclude.abort(id)));
+          }
+        });
+    return CompletableFuture.allOf(conclusions.toArray(CompletableFuture<?>[]::new));
+  }
+
+  public void tick() {
+    settle();
+    riders()
+        .forEach((id, record) -> {
+          ShardTransaction transaction = transactions.find(id);
+          if (transaction != null
+              && record.awaitsSwap()
+              && transaction.countIdleTick() > PATIENCE_TICKS
+              && givingUp.add(id)) {
+            giveUp(id, record.database(), Objects.requireNonNull(record.rider()).switchId());
+          }
+        });
+  }
+
+  /** If it is too late to cancel, this shard is armed, and learns the decision as any armed one. */
+  private void giveUp(TransactionId id, DatabaseId database, long switchId) {
+    term.call(
+            SwitchRequests.DECISION_SHARD,
+            new SwitchRequests.Cancel(database, switchId),
+            Router.PATIENCE)
+        .thenCompose(progress ->
+            progress.phase() == SwitchRequests.Phase.CANCELLED && isUnderWay(database, switchId)
+                ? participation.conclude(Conclude.abort(id))
+                : CompletableFuture.completedFuture(null))
+        .whenComplete((_, _) -> givingUp.remove(id));
+  }
+
+  private Map<TransactionId, Prepared> riders() {
+    return ImmutableMap.copyOf(
+        Maps.filterValues(term.state().prepared().all(), record -> record.rider() != null));
+  }
+
+  private SwitchRecord requireUnderWay(Ride request) {
+    term.database(request.database());
+    if (!isUnderWay(request.database(), request.switchId())) {
+      throw Transactions.overtaken("Its own schema change was given up.");
+    }
+    return term.state().switchOf(request.database());
+  }
+
+  private boolean isUnderWay(DatabaseId database, long switchId) {
+    SwitchRecord record = term.state().switchOf(database);
+    return record.active() && record.switchId() == switchId;
+  }
+}
