@@ -15,9 +15,11 @@ import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -31,6 +33,11 @@ public final class Builder {
   private static final Logger LOG = LoggerFactory.getLogger(Builder.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
 
+  private static final Duration ANNOUNCEMENT_DELAY = Duration.ofMillis(200);
+
+  /** Small builds do their work on the loop, so more at once would end no sooner. */
+  private static final int MOST_SMALL_JOBS = 8;
+
   private final Rocks rocks;
   private final Ledger ledger;
   private final Loop loop;
@@ -41,6 +48,9 @@ public final class Builder {
   private final Runnable onEnd;
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
   private final Map<TreeId, BuildProgress> failures = new HashMap<>();
+  private final SequencedSet<Long> queued = new LinkedHashSet<>();
+  private int smallJobs;
+  private boolean announcementDue;
   private volatile Runnable listener = () -> {};
   private volatile boolean stopped;
 
@@ -79,16 +89,47 @@ public final class Builder {
     if (stopped) {
       return;
     }
-    Set<Long> wanted = ledger.shape().builds().stream().map(Build::id).collect(Collectors.toSet());
-    jobs.forEach((id, job) -> {
-      if (!wanted.contains(id)) {
-        job.cancel();
+    for (long id : ledger.takeChangedBuilds()) {
+      Build build = ledger.shape().build(id);
+      Job job = jobs.get(id);
+      if (build == null) {
+        queued.remove(id);
+        if (job != null) {
+          job.cancel();
+        }
+      } else if (job == null) {
+        build.members().forEach(member -> failures.remove(member.id()));
+        if (Job.isSmall(build, workers)) {
+          queued.add(id);
+        } else {
+          start(build);
+        }
       }
-    });
-    ledger.shape().builds().stream()
-        .filter(build -> !jobs.containsKey(build.id()))
-        .forEach(this::start);
+    }
+    startQueued();
     failures.keySet().removeIf(id -> ledger.shape().tree(id) == null);
+  }
+
+  private void startQueued() {
+    while (smallJobs < MOST_SMALL_JOBS && !queued.isEmpty()) {
+      smallJobs++;
+      start(Objects.requireNonNull(ledger.shape().build(queued.removeFirst())));
+    }
+  }
+
+  /** Whoever listens looks at all its trees, so while builds queue it hears only now and then. */
+  private void announce() {
+    if (queued.isEmpty()) {
+      listener.run();
+    } else if (!announcementDue) {
+      announcementDue = true;
+      loop.schedule(
+          ANNOUNCEMENT_DELAY,
+          () -> {
+            announcementDue = false;
+            listener.run();
+          });
+    }
   }
 
   private void start(Build build) {
@@ -96,10 +137,9 @@ public final class Builder {
     Meter meter = new Meter(build.input().tally().count(), builtRows);
     Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), meter, build);
     jobs.put(build.id(), job);
-    build.members().forEach(member -> failures.remove(member.id()));
     workers
         .scheduler()
-        .spawn("build", () -> job.run(() -> listener.run()))
+        .spawn("build", () -> job.run(this::announce))
         .whenCompleteAsync((built, failure) -> ended(job, built, failure), loop);
   }
 
@@ -108,7 +148,7 @@ public final class Builder {
       return;
     }
     try {
-      if (ledger.shape().builds().stream().anyMatch(build -> build.id() == job.build().id())) {
+      if (ledger.shape().build(job.build().id()) != null) {
         if (failure == null) {
           complete(job, built);
         } else {
@@ -117,7 +157,11 @@ public final class Builder {
       }
     } finally {
       jobs.remove(job.build().id());
-      listener.run();
+      if (Job.isSmall(job.build(), workers)) {
+        smallJobs--;
+        startQueued();
+      }
+      announce();
       onEnd.run();
     }
   }
@@ -177,13 +221,13 @@ public final class Builder {
     if (failed != null) {
       return failed;
     }
-    for (Build build : ledger.shape().builds()) {
-      Job job = jobs.get(build.id());
-      if (job != null && build.members().stream().anyMatch(member -> member.id().equals(id))) {
-        return job.progress();
-      }
+    Build build = ledger.shape().buildOf(id);
+    Job job = build == null ? null : jobs.get(build.id());
+    if (job != null) {
+      return job.progress();
     }
-    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, 0, 0, null);
+    long rows = build == null ? 0 : build.input().tally().count();
+    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, rows, 0, null);
   }
 
   /** Stops every job where it is. Any thread. */

@@ -68,6 +68,11 @@ final class Job {
     this.meter = meter;
   }
 
+  /** Returns whether a build is copied on the loop, and not through files. */
+  static boolean isSmall(Build build, Workers workers) {
+    return build.input().tally().count() <= workers.smallRows();
+  }
+
   Build build() {
     return start;
   }
@@ -88,7 +93,7 @@ final class Job {
   Build run(Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
-    boolean small = start.input().tally().count() <= crew.workers().smallRows();
+    boolean small = isSmall(start, crew.workers());
     Build build = start.loaded() ? start : small ? copy() : bulkLoad();
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();

@@ -41,6 +41,7 @@ public final class Writes {
 
   private final Map<Space, PendingWrites> pending = new HashMap<>();
 
+  private final Floors floors = new Floors();
   private long treeBytes;
 
   public Writes(Rocks rocks) {
@@ -50,6 +51,9 @@ public final class Writes {
   /** Sets a key's value, or deletes it for null. */
   public void set(Space space, Bytes key, @Nullable Bytes value) {
     pending.computeIfAbsent(space, _ -> new PendingWrites()).add(key, value);
+    if (value != null) {
+      floors.added(space, key);
+    }
     if (!space.isFixed()) {
       treeBytes += HEAP_OVERHEAD_BYTES + key.length() + (value == null ? 0 : value.length());
     }
@@ -83,28 +87,50 @@ public final class Writes {
   /** A key and its value. */
   public record Entry(Bytes key, Bytes value) {}
 
-  /** Returns the lowest entry whose key starts with the prefix. */
+  /**
+   * Returns the lowest entry whose key starts with the prefix. No prefix that is asked of a space
+   * may start with another, and nobody else may add keys to it.
+   */
   public @Nullable Entry first(Space space, Bytes prefix) {
-    NavigableMap<Bytes, Optional<Bytes>> written = pendingIn(space);
+    Bytes floor = floors.of(space, prefix);
     Bytes end = KeyCodec.startingWith(prefix).to();
-    Optional<Entry> own =
-        (end == null ? written.tailMap(prefix) : written.subMap(prefix, end))
-            .entrySet().stream()
-                .flatMap(entry ->
-                    entry.getValue().map(value -> new Entry(entry.getKey(), value)).stream())
-                .findFirst();
-    KeyRange below = new KeyRange(prefix, own.isPresent() ? own.get().key() : end);
+    Entry first = first(space, new KeyRange(floor, end));
+    if (first != null) {
+      floors.raise(space, prefix, first.key());
+    } else if (end != null && !floor.equals(prefix)) {
+      floors.raise(space, prefix, end);
+    }
+    return first;
+  }
+
+  /** Looks at the pending writes and the stored keys between them in turn, and no further. */
+  private @Nullable Entry first(Space space, KeyRange range) {
+    NavigableMap<Bytes, Optional<Bytes>> written = pendingIn(space);
+    Bytes from = range.from();
+    for (var write :
+        (range.to() == null ? written.tailMap(from) : written.subMap(from, range.to()))
+            .entrySet()) {
+      Bytes key = write.getKey();
+      Entry stored = key.equals(from) ? null : firstStored(space, new KeyRange(from, key));
+      if (stored != null) {
+        return stored;
+      }
+      if (write.getValue().isPresent()) {
+        return new Entry(key, write.getValue().get());
+      }
+      from = Keys.after(key);
+    }
+    return firstStored(space, new KeyRange(from, range.to()));
+  }
+
+  private @Nullable Entry firstStored(Space space, KeyRange range) {
     return rocks
         .call(db -> {
           try (Scan scan =
-              rocks.scan(db, space.family(), space.lowerBound(below), space.upperBound(below))) {
-            while (scan.next()) {
-              Bytes key = scan.key().copy();
-              if (!written.containsKey(key)) {
-                return Optional.of(new Entry(key, scan.value().copy()));
-              }
-            }
-            return own;
+              rocks.scan(db, space.family(), space.lowerBound(range), space.upperBound(range))) {
+            return scan.next()
+                ? Optional.of(new Entry(scan.key().copy(), scan.value().copy()))
+                : Optional.<Entry>empty();
           }
         })
         .orElse(null);
@@ -127,6 +153,7 @@ public final class Writes {
               write.value().array());
         }
         db.write(rocks.unlogged(), batch);
+        pending.clear();
         return batch.getDataSize() + (long) ENTRY_OVERHEAD_BYTES * batch.count();
       } finally {
         clear();
@@ -149,8 +176,17 @@ public final class Writes {
     return encoder.finish();
   }
 
+  /** Drops the writes that were not committed. */
   public void clear() {
+    if (!pending.isEmpty()) {
+      forgetSearches();
+    }
     pending.clear();
     treeBytes = 0;
+  }
+
+  /** Forgets what searches have found, since deletions that they passed are being taken back. */
+  public void forgetSearches() {
+    floors.clear();
   }
 }

@@ -5,26 +5,21 @@ import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The followers of one shape's trees, compiled when a tree is first written. For the loop. */
 final class Followers {
   private final Shape shape;
-  private final Map<TreeId, List<TreeId>> children = new HashMap<>();
+
   private final Map<TreeId, Follower> ofTree = new HashMap<>();
   private final Map<Long, Follower> ofBuild = new HashMap<>();
 
   Followers(Shape shape) {
     this.shape = shape;
-    shape.trees.forEach((id, tree) -> {
-      if (tree.spaces() != null
-          && tree.definition() instanceof TreeDef.Derived derived
-          && derived.at() == null) {
-        children.computeIfAbsent(derived.source(), _ -> new ArrayList<>()).add(id);
-      }
-    });
   }
 
   /** Returns everything that must hear of a change to a complete tree. */
@@ -34,19 +29,20 @@ final class Followers {
       return known;
     }
     List<Follower> followers = new ArrayList<>();
-    for (TreeId id : children.getOrDefault(source, List.of())) {
+    Set<Long> builds = new HashSet<>();
+    for (TreeId id : shape.childrenOf(source)) {
       Tree child = Objects.requireNonNull(shape.tree(id));
-      Layout layout = Objects.requireNonNull(Objects.requireNonNull(shape.tree(source)).layout());
-      followers.add(
-          Follower.of(
-              (TreeDef.Derived) child.definition(),
-              layout,
-              shape.complete(id),
-              child.redefined(),
-              of(id)));
-    }
-    for (Build build : shape.builds()) {
-      if (build.live() && build.loaded() && build.source().equals(source)) {
+      Build build = shape.buildOf(id);
+      if (child.spaces() != null) {
+        Layout layout = Objects.requireNonNull(Objects.requireNonNull(shape.tree(source)).layout());
+        followers.add(
+            Follower.of(
+                (TreeDef.Derived) child.definition(),
+                layout,
+                child.spaces(),
+                child.redefined(),
+                of(id)));
+      } else if (build != null && build.loaded() && builds.add(build.id())) {
         followers.add(unlessPending(build));
       }
     }

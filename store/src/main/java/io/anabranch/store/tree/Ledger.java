@@ -16,6 +16,8 @@ import io.anabranch.store.rocks.View;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -45,6 +47,7 @@ public final class Ledger {
   private final Staging staging;
   private final Listener listener;
   private final Set<TreeId> heldBack = new HashSet<>();
+  private final Set<Long> changedBuilds = new LinkedHashSet<>();
   private volatile Header header;
   private volatile Shape shape;
   private Followers followers;
@@ -60,6 +63,7 @@ public final class Ledger {
       staging = new Staging(view);
     }
     followers = new Followers(shape);
+    shape.builds().forEach(build -> changedBuilds.add(build.id()));
     writer = new Writer(rocks, stepBytes, listener::spilled);
   }
 
@@ -69,6 +73,13 @@ public final class Ledger {
 
   public Shape shape() {
     return shape;
+  }
+
+  /** Returns the builds that began, moved on or ended since the last call. */
+  public List<Long> takeChangedBuilds() {
+    List<Long> changed = List.copyOf(changedBuilds);
+    changedBuilds.clear();
+    return changed;
   }
 
   public Staging staging() {
@@ -182,8 +193,8 @@ public final class Ledger {
 
   /** Starts to build these trees again, and any other that can be built. */
   public void retry(Collection<TreeId> trees) {
-    heldBack.removeAll(trees);
-    edit(_ -> {});
+    trees.forEach(heldBack::remove);
+    edit(ShapeEditor::reviewAll);
   }
 
   private void edit(Consumer<ShapeEditor> edit) {
@@ -290,15 +301,17 @@ public final class Ledger {
       }
       ShapeEditor editor = new ShapeEditor(writer, shape);
       edit.accept(editor);
-      Shape next = editor.finish(heldBack);
-      next.write(writer.writes(), shape);
-      Set<Space> released = shape.releasedBy(next);
+      ShapeDraft draft = editor.finish(heldBack);
+      Shape next = draft.finish();
+      draft.write(writer.writes());
+      Set<Space> released = draft.released();
       released.forEach(space -> writer.setTally(space, Tally.ZERO));
       write(appliedIndex);
       writer.forget(released);
       staging.forget(editor.adopted());
       shape = next;
       followers = new Followers(next);
+      changedBuilds.addAll(draft.changedBuilds());
       // An imported family may hold trees that were not staged.
       listener.reshaped(!released.isEmpty() || !editor.adopted().isEmpty());
     }

@@ -1,81 +1,71 @@
 package io.anabranch.store.tree;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
 import io.anabranch.base.Wire;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
-import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
-import io.anabranch.store.rocks.Writes;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PMap;
 
 /**
  * Every tree, freeze and build of a store at one moment. It is immutable, so snapshots share it.
+ * The next shape shares all that did not change, so a build's step costs the same beside any number
+ * of tables.
  */
 public final class Shape {
-  static final Shape EMPTY = new Shape(Map.of(), Map.of(), Map.of(), Map.of());
+  static final Shape EMPTY = new ShapeDraft().finish();
 
-  final Map<TreeId, Tree> trees;
-  final Map<FreezeId, Freeze> freezes;
-  final Map<Long, Build> builds;
-  final Map<TreeId, Effort> efforts;
-  private final Map<Space, Set<Space>> images = new HashMap<>();
+  final PMap<TreeId, Tree> trees;
+  final PMap<FreezeId, Freeze> freezes;
+  final PMap<Long, Build> builds;
+  final PMap<TreeId, Effort> efforts;
+  final PMap<TreeId, Build> buildsByMember;
+  final SpaceUses uses;
+  final Outline outline;
 
-  private final Supplier<Forest> forest = Suppliers.memoize(this::toForest);
-
-  Shape(
-      Map<TreeId, Tree> trees,
-      Map<FreezeId, Freeze> freezes,
-      Map<Long, Build> builds,
-      Map<TreeId, Effort> efforts) {
-    this.trees = trees;
-    this.freezes = freezes;
-    this.builds = builds;
-    this.efforts = efforts;
-    frozen().forEach(this::capture);
-    builds.values().stream()
-        .filter(build -> !build.loaded())
-        .map(Build::input)
-        .forEach(this::capture);
-  }
-
-  private void capture(Frozen frozen) {
-    images.computeIfAbsent(frozen.live(), _ -> new HashSet<>()).add(frozen.images());
-  }
-
-  private Stream<Frozen> frozen() {
-    return freezes.values().stream()
-        .flatMap(freeze -> freeze.trees().values().stream())
-        .flatMap(held -> held.all().stream());
+  Shape(ShapeDraft draft) {
+    trees = draft.trees();
+    freezes = draft.freezes();
+    builds = draft.builds();
+    efforts = draft.efforts();
+    buildsByMember = draft.buildsByMember();
+    uses = draft.uses();
+    outline = draft.outline();
   }
 
   /** Returns the spaces that need the earlier value of a key that is written in this one. */
   Set<Space> imagesOf(Space space) {
-    return images.getOrDefault(space, Set.of());
+    return uses.imagesOf(space);
   }
 
   public Collection<Build> builds() {
     return builds.values();
+  }
+
+  public @Nullable Build build(long id) {
+    return builds.get(id);
+  }
+
+  /** Returns the build that is making a tree, if there is one. */
+  public @Nullable Build buildOf(TreeId member) {
+    return buildsByMember.get(member);
+  }
+
+  /** Returns the trees that follow this one live, complete or not. */
+  List<TreeId> childrenOf(TreeId id) {
+    return outline.childrenOf(id);
   }
 
   public Effort effort(TreeId id) {
@@ -110,80 +100,27 @@ public final class Shape {
 
   /** Returns the spaces of the complete trees. */
   public Set<Space> treeSpaces() {
-    return new Shape(trees, Map.of(), Map.of(), Map.of()).usedSpaces();
+    return trees.values().stream()
+        .flatMap(tree -> SpaceUses.Use.of(tree).spaces().stream())
+        .collect(Collectors.toSet());
   }
 
   /** Returns every space that is in use. All others are garbage. */
   public Set<Space> usedSpaces() {
-    Set<Space> spaces = new HashSet<>();
-    forEachSpace(spaces::add);
-    return spaces;
-  }
-
-  /** Returns the spaces that this shape uses and the next does not. */
-  Set<Space> releasedBy(Shape next) {
-    Set<Space> released =
-        new Shape(
-                notIn(next.trees, trees),
-                notIn(next.freezes, freezes),
-                notIn(next.builds, builds),
-                Map.of())
-            .usedSpaces();
-    if (!released.isEmpty()) {
-      next.forEachSpace(released::remove);
-    }
-    return released;
-  }
-
-  private void forEachSpace(Consumer<Space> action) {
-    for (Tree tree : trees.values()) {
-      if (tree.spaces() != null) {
-        tree.spaces().all().forEach(action);
-      }
-    }
-    frozen().forEach(frozen -> List.of(frozen.live(), frozen.images()).forEach(action));
-    for (Build build : builds.values()) {
-      List.of(build.input().live(), build.input().images(), build.consumed()).forEach(action);
-      build.spaces().values().forEach(member -> member.all().forEach(action));
-    }
-  }
-
-  private static <K, V> Map<K, V> notIn(Map<K, V> others, Map<K, V> records) {
-    return Maps.filterEntries(
-        records, entry -> !Objects.equals(entry.getValue(), others.get(entry.getKey())));
+    return new HashSet<>(uses.all());
   }
 
   public Forest forest() {
-    return forest.get();
-  }
-
-  private Forest toForest() {
-    Map<TreeId, TreeDef> definitions = new LinkedHashMap<>();
-    trees.keySet().stream()
-        .sorted(Comparator.comparingLong(TreeId::value))
-        .forEach(id -> addAfterSource(id, definitions));
-    Map<FreezeId, Set<TreeId>> held = new LinkedHashMap<>();
-    freezes.forEach((id, freeze) -> held.put(id, Set.copyOf(freeze.trees().keySet())));
-    return new Forest(Collections.unmodifiableMap(definitions), Collections.unmodifiableMap(held));
-  }
-
-  private void addAfterSource(TreeId id, Map<TreeId, TreeDef> definitions) {
-    Tree tree = trees.get(id);
-    if (tree == null) {
-      return;
-    }
-    if (tree.definition() instanceof TreeDef.Derived derived && derived.at() == null) {
-      addAfterSource(derived.source(), definitions);
-    }
-    definitions.putIfAbsent(id, tree.definition());
+    return outline.forest();
   }
 
   public static Shape read(View view) {
-    return new Shape(
-        readAll(view, Space.TREES, TreeId::new, Tree.class),
-        readAll(view, Space.FREEZES, FreezeId::new, Freeze.class),
-        readAll(view, Space.BUILDS, Long::valueOf, Build.class),
-        readAll(view, Space.EFFORTS, TreeId::new, Effort.class));
+    ShapeDraft draft = new ShapeDraft();
+    readAll(view, Space.TREES, TreeId::new, Tree.class).forEach(draft::putTree);
+    readAll(view, Space.FREEZES, FreezeId::new, Freeze.class).forEach(draft::putFreeze);
+    readAll(view, Space.BUILDS, Long::valueOf, Build.class).forEach(draft::putBuild);
+    readAll(view, Space.EFFORTS, TreeId::new, Effort.class).forEach(draft::putEffort);
+    return draft.finish();
   }
 
   static <K, V> Map<K, V> readAll(View view, Space space, LongFunction<K> key, Class<V> type) {
@@ -194,34 +131,5 @@ public final class Shape {
       }
     }
     return records;
-  }
-
-  /**
-   * Writes the records that differ from an earlier shape's, so that the cost follows the change.
-   */
-  void write(Writes writes, Shape earlier) {
-    writeChanged(writes, Space.TREES, TreeId::value, Tree.class, earlier.trees, trees);
-    writeChanged(writes, Space.FREEZES, FreezeId::value, Freeze.class, earlier.freezes, freezes);
-    writeChanged(writes, Space.BUILDS, Long::longValue, Build.class, earlier.builds, builds);
-    writeChanged(writes, Space.EFFORTS, TreeId::value, Effort.class, earlier.efforts, efforts);
-  }
-
-  private static <K, V> void writeChanged(
-      Writes writes,
-      Space space,
-      ToLongFunction<K> number,
-      Class<V> type,
-      Map<K, V> before,
-      Map<K, V> after) {
-    for (K key : before.keySet()) {
-      if (!after.containsKey(key)) {
-        writes.set(space, Keys.of(number.applyAsLong(key)), null);
-      }
-    }
-    after.forEach((key, value) -> {
-      if (!value.equals(before.get(key))) {
-        writes.set(space, Keys.of(number.applyAsLong(key)), Wire.encode(type, value));
-      }
-    });
   }
 }

@@ -7,58 +7,79 @@ import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Space;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the next shape. It reads tallies and takes slot numbers, but moves no rows. */
 final class ShapeEditor {
   private final Writer writer;
   private final Shape old;
-  private final Map<TreeId, Tree> trees;
-  private final Map<FreezeId, Freeze> freezes;
-  private final Map<Long, Build> builds;
-  private final Map<TreeId, Effort> efforts;
-
+  private final ShapeDraft draft;
   private final Set<TreeId> adopted = new HashSet<>();
+
+  /** The trees whose builds may be able to start after this edit. */
+  private final Set<TreeId> candidates = new LinkedHashSet<>();
 
   ShapeEditor(Writer writer, Shape old) {
     this.writer = writer;
     this.old = old;
-    trees = new LinkedHashMap<>(old.trees);
-    freezes = new LinkedHashMap<>(old.freezes);
-    builds = new LinkedHashMap<>(old.builds);
-    efforts = new LinkedHashMap<>(old.efforts);
+    draft = new ShapeDraft(old);
   }
 
   void reshape(Forest forest, Staging staging) {
-    trees.keySet().retainAll(forest.trees().keySet());
-    forest
-        .trees()
-        .forEach((id, definition) -> {
-          if (definition instanceof TreeDef.Derived derived
-              && derived.at() == null
-              && !forest.trees().containsKey(derived.source())) {
-            throw new IllegalArgumentException("the forest lacks the source of " + id);
-          }
-          Tree present = trees.get(id);
-          trees.put(
-              id,
-              present == null
-                  ? create(id, definition, staging)
-                  : redefine(id, present, definition));
-        });
-    List.copyOf(trees.keySet()).forEach(this::isCurrent);
-    builds.values().removeIf(this::isObsolete);
+    for (TreeId id : old.forest().trees().keySet()) {
+      if (!forest.trees().containsKey(id)) {
+        draft.putTree(id, null);
+        draft.putEffort(id, null);
+      }
+    }
+    forest.trees().forEach((id, definition) -> define(id, definition, forest, staging));
+    draft.trees().keySet().forEach(this::isCurrent);
+    draft.builds().values().stream().filter(this::isObsolete).forEach(this::abandon);
+
+    reviewAll();
     completeEmpty(derived -> derived.at() == null);
-    freezes.keySet().retainAll(forest.freezes().keySet());
+    old.forest().freezes().keySet().stream()
+        .filter(id -> !forest.freezes().containsKey(id))
+        .forEach(id -> draft.putFreeze(id, null));
     forest.freezes().forEach(this::freeze);
+  }
+
+  private void define(TreeId id, TreeDef definition, Forest forest, Staging staging) {
+    if (definition instanceof TreeDef.Derived derived
+        && derived.at() == null
+        && !forest.trees().containsKey(derived.source())) {
+      throw new IllegalArgumentException("the forest lacks the source of " + id);
+    }
+    Tree present = old.tree(id);
+    if (present == null) {
+      draft.putTree(id, create(id, definition, staging));
+    } else if (!present.definition().equals(definition)) {
+      draft.putTree(id, redefine(id, present, definition));
+    }
+  }
+
+  /** Makes {@link #finish} look at every tree that is not complete. */
+  void reviewAll() {
+    draft
+        .trees()
+        .forEach((id, tree) -> {
+          if (tree.spaces() == null) {
+            candidates.add(id);
+          }
+        });
   }
 
   /** Returns the staged trees that the reshape named. */
@@ -82,9 +103,6 @@ final class ShapeEditor {
   }
 
   private Tree redefine(TreeId id, Tree present, TreeDef definition) {
-    if (present.definition().equals(definition)) {
-      return present;
-    }
     boolean root = definition instanceof TreeDef.Root;
     if (present.spaces() == null) {
       if (root) {
@@ -110,7 +128,7 @@ final class ShapeEditor {
         && tree.definition() instanceof TreeDef.Derived derived
         && derived.at() == null
         && !isCurrent(derived.source())) {
-      trees.put(id, new Tree(derived, null, false));
+      draft.putTree(id, new Tree(derived, null, false));
       return false;
     }
     return tree.spaces() != null;
@@ -118,7 +136,7 @@ final class ShapeEditor {
 
   private boolean isObsolete(Build build) {
     for (Build.Member member : build.members()) {
-      Tree tree = trees.get(member.id());
+      Tree tree = draft.trees().get(member.id());
       if (tree == null || !tree.definition().equals(member.definition())) {
         return true;
       }
@@ -127,7 +145,7 @@ final class ShapeEditor {
   }
 
   private void freeze(FreezeId id, Set<TreeId> wanted) {
-    Freeze present = freezes.get(id);
+    Freeze present = draft.freezes().get(id);
     if (present != null && present.trees().keySet().equals(wanted)) {
       return;
     }
@@ -136,12 +154,12 @@ final class ShapeEditor {
       Freeze.Held earlier = present == null ? null : present.trees().get(tree);
       held.put(tree, earlier == null ? hold(tree) : earlier);
     }
-    freezes.put(id, new Freeze(held));
+    draft.putFreeze(id, new Freeze(held));
   }
 
   /** Holds a tree as it was before this reshape, which may drop it or take its misfits. */
   private Freeze.Held hold(TreeId id) {
-    Tree tree = old.trees.get(id);
+    Tree tree = old.tree(id);
     if (tree == null || tree.spaces() == null) {
       tree = tree(id);
     }
@@ -162,49 +180,47 @@ final class ShapeEditor {
   }
 
   void update(Build build) {
-    builds.put(build.id(), build);
+    draft.putBuild(build.id(), build);
   }
 
   void abandon(Build build) {
-    builds.remove(build.id());
+    draft.putBuild(build.id(), null);
   }
 
   void complete(Build build, Effort effort) {
-    builds.remove(build.id());
+    draft.putBuild(build.id(), null);
     for (Build.Member member : build.members()) {
-      trees.put(member.id(), new Tree(member.definition(), build.spaces().get(member.id()), false));
-      efforts.put(member.id(), effort);
+      draft.putTree(
+          member.id(), new Tree(member.definition(), build.spaces().get(member.id()), false));
+      draft.putEffort(member.id(), effort);
+      candidates.addAll(draft.outline().childrenOf(member.id()));
     }
   }
 
   /** Starts on every tree that can be built now, except those held back, and returns the result. */
-  Shape finish(Set<TreeId> heldBack) {
+  ShapeDraft finish(Set<TreeId> heldBack) {
     completeEmpty(_ -> true);
-    List<Build.Member> waiting =
-        waiting().stream().filter(member -> !heldBack.contains(member.id())).toList();
+    Function<Collection<TreeId>, Stream<Build.Member>> startable =
+        ids ->
+            ids.stream().filter(id -> !heldBack.contains(id)).flatMap(id -> waiting(id).stream());
+
     record Input(TreeId source, @Nullable FreezeId at) {}
     Map<Input, List<Build.Member>> passes = new LinkedHashMap<>();
-    for (Build.Member head : waiting) {
+    for (Build.Member head : startable.apply(candidates).toList()) {
       if (sourceIsReadable(head.definition())) {
         List<Build.Member> members =
             passes.computeIfAbsent(
                 new Input(head.definition().source(), head.definition().at()),
                 _ -> new ArrayList<>());
         members.add(head);
-        waiting.stream()
-            .filter(child -> isBuiltWith(head, child.definition()))
+        startable
+            .apply(draft.outline().childrenOf(head.id()))
+            .filter(child -> !(child.definition() instanceof TreeDef.Rows))
             .forEach(members::add);
       }
     }
     passes.values().forEach(this::start);
-    efforts.keySet().retainAll(trees.keySet());
-    return new Shape(trees, freezes, builds, efforts);
-  }
-
-  private static boolean isBuiltWith(Build.Member head, TreeDef.Derived child) {
-    return child.source().equals(head.id())
-        && child.at() == null
-        && !(child instanceof TreeDef.Rows);
+    return draft;
   }
 
   private void start(List<Build.Member> members) {
@@ -216,7 +232,7 @@ final class ShapeEditor {
       layout = source.layout();
       input = frozen(Objects.requireNonNull(source.spaces()).entries());
     } else {
-      Freeze.Held source = Shape.held(freezes, head.source(), head.at());
+      Freeze.Held source = Shape.held(draft.freezes(), head.source(), head.at());
       layout = source.layout();
       input = source.entries();
     }
@@ -231,35 +247,30 @@ final class ShapeEditor {
 
   /** Completes at once the trees whose source is empty, then their children. */
   private void completeEmpty(Predicate<TreeDef.Derived> eligible) {
-    for (boolean changed = true; changed; ) {
-      changed = false;
-      for (Build.Member member : waiting()) {
-        TreeDef.Derived definition = member.definition();
-        if (eligible.test(definition)
-            && sourceIsReadable(definition)
-            && sourceTally(definition).count() == 0) {
-          trees.put(
-              member.id(),
-              new Tree(definition, Spaces.allocate(definition, writer::newTreeSpace), false));
-          efforts.remove(member.id());
-          changed = true;
-        }
-      }
-    }
+    List.copyOf(candidates).forEach(id -> completeIfEmpty(id, eligible));
   }
 
-  private List<Build.Member> waiting() {
-    Set<TreeId> building = new HashSet<>();
-    builds.values().forEach(build -> build.members().forEach(member -> building.add(member.id())));
-    List<Build.Member> waiting = new ArrayList<>();
-    trees.forEach((id, tree) -> {
-      if (tree.spaces() == null
-          && !building.contains(id)
-          && tree.definition() instanceof TreeDef.Derived derived) {
-        waiting.add(new Build.Member(id, derived));
-      }
-    });
-    return waiting;
+  private void completeIfEmpty(TreeId id, Predicate<TreeDef.Derived> eligible) {
+    waiting(id)
+        .map(Build.Member::definition)
+        .filter(eligible.and(this::sourceIsReadable))
+        .filter(definition -> sourceTally(definition).count() == 0)
+        .ifPresent(definition -> {
+          draft.putTree(
+              id, new Tree(definition, Spaces.allocate(definition, writer::newTreeSpace), false));
+          draft.putEffort(id, null);
+          draft.outline().childrenOf(id).forEach(child -> completeIfEmpty(child, eligible));
+        });
+  }
+
+  /** Returns a tree if it is neither complete nor being built. */
+  private Optional<Build.Member> waiting(TreeId id) {
+    Tree tree = tree(id);
+    return tree.spaces() == null
+            && !draft.buildsByMember().containsKey(id)
+            && tree.definition() instanceof TreeDef.Derived derived
+        ? Optional.of(new Build.Member(id, derived))
+        : Optional.empty();
   }
 
   private boolean sourceIsReadable(TreeDef.Derived definition) {
@@ -269,11 +280,11 @@ final class ShapeEditor {
   private Tally sourceTally(TreeDef.Derived definition) {
     return definition.at() == null
         ? writer.tally(Objects.requireNonNull(tree(definition.source()).spaces()).entries())
-        : Shape.held(freezes, definition.source(), definition.at()).entries().tally();
+        : Shape.held(draft.freezes(), definition.source(), definition.at()).entries().tally();
   }
 
   private Tree tree(TreeId id) {
-    Tree tree = trees.get(id);
+    Tree tree = draft.trees().get(id);
     if (tree == null) {
       throw new IllegalArgumentException(id + " is not in the forest");
     }

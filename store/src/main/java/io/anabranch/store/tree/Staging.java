@@ -8,20 +8,25 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /** Imported trees that no reshape has named yet. Any thread. */
 public final class Staging {
-  private final Map<TreeId, Spaces> trees = new ConcurrentHashMap<>();
+  private final AtomicReference<PMap<TreeId, Spaces>> trees;
 
   Staging(View view) {
-    trees.putAll(Shape.readAll(view, Space.STAGED, TreeId::new, Spaces.class));
+    trees =
+        new AtomicReference<>(
+            HashTreePMap.from(Shape.readAll(view, Space.STAGED, TreeId::new, Spaces.class)));
   }
 
   public Map<TreeId, Spaces> trees() {
-    return Map.copyOf(trees);
+    return Objects.requireNonNull(trees.get());
   }
 
   /** Durably adds trees whose files and tallies are in place once these writes commit. Blocks. */
@@ -30,12 +35,12 @@ public final class Staging {
         writes.set(Space.STAGED, Keys.of(id.value()), Wire.encode(Spaces.class, spaces)));
     writes.commit();
     rocks.families().flush();
-    trees.putAll(added);
+    trees.updateAndGet(present -> present.plusAll(added));
   }
 
   /** Removes a tree as part of a batch, and returns it if it was here. */
   @Nullable Spaces take(Writes writes, TreeId id) {
-    Spaces spaces = trees.get(id);
+    Spaces spaces = trees().get(id);
     if (spaces != null) {
       writes.set(Space.STAGED, Keys.of(id.value()), null);
     }
@@ -44,6 +49,6 @@ public final class Staging {
 
   /** Ends a removal, once its batch has committed. */
   void forget(Set<TreeId> taken) {
-    taken.forEach(trees::remove);
+    trees.updateAndGet(present -> present.minusAll(taken));
   }
 }

@@ -47,7 +47,10 @@ public final class Writer {
   void discard() {
     writes.clear();
     changedTallies.clear();
-    undo.rollBack();
+    if (undo.isOpen()) {
+      writes.forgetSearches();
+      undo.rollBack();
+    }
   }
 
   boolean hasSpilled() {

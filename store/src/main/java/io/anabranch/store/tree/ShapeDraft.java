@@ -1,0 +1,163 @@
+package io.anabranch.store.tree;
+
+import io.anabranch.base.Wire;
+import io.anabranch.store.FreezeId;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Writes;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The records of the next shape, and which of them differ from the last. Putting null removes a
+ * record.
+ */
+final class ShapeDraft {
+  private final Set<TreeId> changedTrees = new HashSet<>();
+  private final Set<FreezeId> changedFreezes = new HashSet<>();
+  private final Set<Long> changedBuilds = new LinkedHashSet<>();
+  private final Set<TreeId> changedEfforts = new HashSet<>();
+  private final Set<Space> leftSpaces = new HashSet<>();
+  private PMap<TreeId, Tree> trees = TreePMap.empty(Comparator.comparingLong(TreeId::value));
+  private PMap<FreezeId, Freeze> freezes =
+      TreePMap.empty(Comparator.comparingLong(FreezeId::value));
+  private PMap<Long, Build> builds = TreePMap.empty();
+  private PMap<TreeId, Effort> efforts = HashTreePMap.empty();
+  private PMap<TreeId, Build> buildsByMember = HashTreePMap.empty();
+  private SpaceUses uses = SpaceUses.NONE;
+  private @Nullable Outline outline;
+
+  ShapeDraft() {}
+
+  ShapeDraft(Shape shape) {
+    trees = shape.trees;
+    freezes = shape.freezes;
+    builds = shape.builds;
+    efforts = shape.efforts;
+    buildsByMember = shape.buildsByMember;
+    uses = shape.uses;
+    outline = shape.outline;
+  }
+
+  PMap<TreeId, Tree> trees() {
+    return trees;
+  }
+
+  PMap<FreezeId, Freeze> freezes() {
+    return freezes;
+  }
+
+  PMap<Long, Build> builds() {
+    return builds;
+  }
+
+  PMap<TreeId, Effort> efforts() {
+    return efforts;
+  }
+
+  PMap<TreeId, Build> buildsByMember() {
+    return buildsByMember;
+  }
+
+  SpaceUses uses() {
+    return uses;
+  }
+
+  Outline outline() {
+    if (outline == null) {
+      outline = Outline.of(trees, freezes);
+    }
+    return outline;
+  }
+
+  void putTree(TreeId id, @Nullable Tree tree) {
+    Tree old = trees.get(id);
+    if (old == null || tree == null || !old.definition().equals(tree.definition())) {
+      outline = null;
+    }
+    replace(SpaceUses.Use.of(old), SpaceUses.Use.of(tree));
+    trees = put(trees, id, tree, changedTrees);
+  }
+
+  void putFreeze(FreezeId id, @Nullable Freeze freeze) {
+    outline = null;
+    replace(SpaceUses.Use.of(freezes.get(id)), SpaceUses.Use.of(freeze));
+    freezes = put(freezes, id, freeze, changedFreezes);
+  }
+
+  void putBuild(Long id, @Nullable Build build) {
+    Build old = builds.get(id);
+    if (old != null) {
+      old.members().forEach(member -> buildsByMember = buildsByMember.minus(member.id()));
+    }
+    if (build != null) {
+      build.members().forEach(member -> buildsByMember = buildsByMember.plus(member.id(), build));
+    }
+    replace(SpaceUses.Use.of(old), SpaceUses.Use.of(build));
+    builds = put(builds, id, build, changedBuilds);
+  }
+
+  void putEffort(TreeId id, @Nullable Effort effort) {
+    efforts = put(efforts, id, effort, changedEfforts);
+  }
+
+  private void replace(SpaceUses.Use before, SpaceUses.Use after) {
+    leftSpaces.addAll(before.spaces());
+    uses = uses.replace(before, after);
+  }
+
+  private static <K, V> PMap<K, V> put(
+      PMap<K, V> records, K key, @Nullable V value, Set<K> changed) {
+    if (value == null && !records.containsKey(key)) {
+      return records;
+    }
+    changed.add(key);
+    return value == null ? records.minus(key) : records.plus(key, value);
+  }
+
+  /** Returns the builds that began, moved on or ended. */
+  Set<Long> changedBuilds() {
+    return changedBuilds;
+  }
+
+  /** Returns the spaces that the last shape used and this one does not. */
+  Set<Space> released() {
+    return leftSpaces.stream().filter(space -> !uses.contains(space)).collect(Collectors.toSet());
+  }
+
+  /** Writes the records that changed. */
+  void write(Writes writes) {
+    write(writes, Space.TREES, TreeId::value, Tree.class, changedTrees, trees);
+    write(writes, Space.FREEZES, FreezeId::value, Freeze.class, changedFreezes, freezes);
+    write(writes, Space.BUILDS, Long::longValue, Build.class, changedBuilds, builds);
+    write(writes, Space.EFFORTS, TreeId::value, Effort.class, changedEfforts, efforts);
+  }
+
+  private static <K, V> void write(
+      Writes writes,
+      Space space,
+      ToLongFunction<K> number,
+      Class<V> type,
+      Set<K> changed,
+      Map<K, V> records) {
+    for (K key : changed) {
+      V value = records.get(key);
+      writes.set(
+          space, Keys.of(number.applyAsLong(key)), value == null ? null : Wire.encode(type, value));
+    }
+  }
+
+  Shape finish() {
+    return new Shape(this);
+  }
+}
