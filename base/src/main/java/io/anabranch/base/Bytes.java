@@ -2,6 +2,7 @@ package io.anabranch.base;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable run of bytes, compared by content in unsigned order. */
@@ -49,5 +50,13 @@ public final class Bytes implements Comparable<Bytes> {
   @Override
   public String toString() {
     return java.util.HexFormat.of().formatHex(array);
+  }
+
+  public static int totalLength(List<Bytes> pieces) {
+    int length = 0;
+    for (Bytes piece : pieces) {
+      length = Math.addExact(length, piece.length());
+    }
+    return length;
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.base;
 
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -22,6 +23,13 @@ public final class Wire {
     var out = new WireOutput();
     Codecs.of(type).write(out, value);
     return Bytes.wrap(out.toArray());
+  }
+
+  /** Returns the same bytes as {@link #encode} in pieces, which spares a large value a copy. */
+  public static <T> List<Bytes> encodeInPieces(Class<T> type, T value) {
+    var out = new WireOutput();
+    Codecs.of(type).write(out, value);
+    return out.toPieces();
   }
 
   /**

@@ -1,9 +1,19 @@
 package io.anabranch.base;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
-/** A growing buffer of varints and byte runs. */
+/**
+ * A growing buffer of varints and byte runs. Once it is large it goes on in pieces and refers to
+ * long runs where they lie, so that encoding takes little more heap than its result.
+ */
 final class WireOutput {
+  private static final int PIECE_BYTES = 1 << 20;
+  private static final int LEAST_SHARED_BYTES = 256;
+
+  private final List<Bytes> pieces = new ArrayList<>();
   private byte[] array = new byte[128];
   private int size;
   private int depth;
@@ -53,16 +63,42 @@ final class WireOutput {
   }
 
   void raw(byte[] bytes) {
+    if (bytes.length >= LEAST_SHARED_BYTES
+        && (!pieces.isEmpty() || size + bytes.length > PIECE_BYTES)) {
+      endPiece();
+      pieces.add(Bytes.wrap(bytes));
+      return;
+    }
     reserve(bytes.length);
     System.arraycopy(bytes, 0, array, size, bytes.length);
     size += bytes.length;
   }
 
   byte[] toArray() {
-    return size == array.length ? array : Arrays.copyOf(array, size);
+    if (pieces.isEmpty()) {
+      return size == array.length ? array : Arrays.copyOf(array, size);
+    }
+    ByteBuffer whole = ByteBuffer.allocate(Bytes.totalLength(toPieces()));
+    pieces.forEach(piece -> whole.put(piece.array()));
+    return whole.array();
+  }
+
+  List<Bytes> toPieces() {
+    endPiece();
+    return pieces;
+  }
+
+  private void endPiece() {
+    if (size > 0) {
+      pieces.add(Bytes.wrap(Arrays.copyOf(array, size)));
+      size = 0;
+    }
   }
 
   private void reserve(int more) {
+    if (size >= PIECE_BYTES) {
+      endPiece();
+    }
     if (more > array.length - size) {
       array = Arrays.copyOf(array, Math.max(Math.addExact(size, more), array.length * 2));
     }

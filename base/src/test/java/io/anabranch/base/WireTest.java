@@ -3,7 +3,9 @@ package io.anabranch.base;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -167,5 +169,29 @@ class WireTest {
       }
     }
     assertThat(refused).isPositive();
+  }
+
+  record Runs(List<Bytes> runs, long last) {}
+
+  @Test
+  void aLargeValueIsEncodedInPiecesThatShareItsLongRuns() {
+    var random = new SplittableRandom(1);
+    var runs = new ArrayList<Bytes>();
+    for (int i = 0; i < 30_000; i++) {
+      byte[] run = new byte[random.nextInt(i < 20_000 ? 256 : 1000)];
+      random.nextBytes(run);
+      runs.add(Bytes.wrap(run));
+    }
+    byte[] longRun = new byte[3 << 20];
+    runs.add(Bytes.wrap(longRun));
+    var value = new Runs(runs, -1);
+
+    Bytes whole = Wire.encode(Runs.class, value);
+    assertThat(Wire.decode(Runs.class, whole).equals(value)).isTrue();
+    List<Bytes> pieces = Wire.encodeInPieces(Runs.class, value);
+    var joined = new ByteArrayOutputStream();
+    pieces.forEach(piece -> joined.writeBytes(piece.array()));
+    assertThat(Bytes.wrap(joined.toByteArray()).equals(whole)).isTrue();
+    assertThat(pieces.get(pieces.size() - 2).array()).isSameAs(longRun);
   }
 }

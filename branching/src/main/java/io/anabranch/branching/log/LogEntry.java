@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One entry of the change log, as stored and sent. Its header is read without decoding the event:
@@ -41,10 +42,11 @@ public final class LogEntry {
 
   /** Returns the entry that follows a tail. */
   public static LogEntry after(LogTail tail, long epochMillis, LogEvent event) {
-    byte[] body = Wire.encode(LogEvent.class, event).array();
-    ByteBuffer frame = ByteBuffer.allocate(EVENT_AT + body.length + Long.BYTES);
+    List<Bytes> body = Wire.encodeInPieces(LogEvent.class, event);
+    ByteBuffer frame = ByteBuffer.allocate(EVENT_AT + Bytes.totalLength(body) + Long.BYTES);
     frame.put(FORMAT).put((byte) (event instanceof LogEvent.Commit ? 1 : 0));
-    frame.putLong(tail.position() + 1).putLong(tail.checksum()).putLong(epochMillis).put(body);
+    frame.putLong(tail.position() + 1).putLong(tail.checksum()).putLong(epochMillis);
+    body.forEach(piece -> frame.put(piece.array()));
     LogEntry entry = new LogEntry(Bytes.wrap(frame.array()));
     frame.putLong(entry.computeChecksum());
     return entry;

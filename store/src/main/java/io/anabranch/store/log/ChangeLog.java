@@ -64,10 +64,11 @@ public record ChangeLog(
             trimmedBytes,
             appendedBytes + entry.length(),
             Math.max(newestMillis, epochMillis));
-    writes.set(
+    writes.setOnce(
         Space.LOG,
         next.key(position),
-        Wire.encode(Stored.class, new Stored(next.newestMillis, next.appendedBytes, entry)));
+        Wire.encodeInPieces(
+            Stored.class, new Stored(next.newestMillis, next.appendedBytes, entry)));
     return next;
   }
 

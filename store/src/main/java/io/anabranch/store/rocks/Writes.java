@@ -3,6 +3,8 @@ package io.anabranch.store.rocks;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -27,7 +30,7 @@ public final class Writes {
   /** What a pending write takes on the heap beside its key and value. */
   private static final int HEAP_OVERHEAD_BYTES = 160;
 
-  /** RocksDB reads a value of this size where it lies, since copies would crowd the heap. */
+  /** A value of this size is not copied on the heap, which the copies would crowd. */
   private static final int LARGE_VALUE_BYTES = 1 << 20;
 
   /** Takes one write. A null value deletes its key. */
@@ -35,13 +38,18 @@ public final class Writes {
     void visit(Space space, Bytes key, @Nullable Bytes value);
   }
 
-  private record Write(Space space, Bytes key, Bytes value) {}
+  private record Write(Space space, Bytes key, List<Bytes> pieces) {
+    Bytes joined() {
+      return pieces.stream().reduce(Keys::join).orElseThrow();
+    }
+  }
 
   private final Rocks rocks;
 
   private final Map<Space, PendingWrites> pending = new HashMap<>();
 
   private final Floors floors = new Floors();
+  private final List<Write> large = new ArrayList<>();
   private long treeBytes;
 
   public Writes(Rocks rocks) {
@@ -56,6 +64,16 @@ public final class Writes {
     }
     if (!space.isFixed()) {
       treeBytes += HEAP_OVERHEAD_BYTES + key.length() + (value == null ? 0 : value.length());
+    }
+  }
+
+  /** Sets a key of a fixed space that has no value yet and is not searched for or set again. */
+  public void setOnce(Space space, Bytes key, List<Bytes> pieces) {
+    Write write = new Write(space, key, pieces);
+    if (pieces.size() == 1) {
+      set(space, key, write.joined());
+    } else {
+      large.add(write);
     }
   }
 
@@ -80,6 +98,11 @@ public final class Writes {
   }
 
   public @Nullable Bytes get(Space space, Bytes key) {
+    for (Write write : large) {
+      if (write.space().equals(space) && write.key().equals(key)) {
+        return write.joined();
+      }
+    }
     Optional<Bytes> written = pendingIn(space).get(key);
     return written == null ? rocks.get(space, key) : written.orElse(null);
   }
@@ -144,13 +167,9 @@ public final class Writes {
   /** Applies the writes, and returns about how much write buffer they took. */
   public long commit() {
     return rocks.call(db -> {
-      List<Write> large = new ArrayList<>();
-      try (WriteBatch batch = encoded(large)) {
+      try (WriteBatch batch = encoded()) {
         for (Write write : large) {
-          batch.put(
-              rocks.families().handle(write.space().family()),
-              write.space().stored(write.key()),
-              write.value().array());
+          addOffHeap(batch, write);
         }
         db.write(rocks.unlogged(), batch);
         pending.clear();
@@ -161,13 +180,26 @@ public final class Writes {
     });
   }
 
-  private WriteBatch encoded(List<Write> leftOut) {
+  private void addOffHeap(WriteBatch batch, Write write) throws RocksDBException {
+    try (Arena arena = Arena.ofConfined()) {
+      byte[] key = write.space().stored(write.key());
+      ByteBuffer value = arena.allocate(Bytes.totalLength(write.pieces())).asByteBuffer();
+      write.pieces().forEach(piece -> value.put(piece.array()));
+      batch.put(
+          rocks.families().handle(write.space().family()),
+          arena.allocate(key.length).asByteBuffer().put(key).flip(),
+          value.flip());
+    }
+  }
+
+  /** Returns a batch of all but the large values, which it adds to their list. */
+  private WriteBatch encoded() {
     var encoder = new BatchEncoder();
     pending.forEach((space, writes) -> {
       int family = rocks.families().handle(space.family()).getID();
       writes.forEach((key, value) -> {
         if (value.isPresent() && value.get().length() >= LARGE_VALUE_BYTES) {
-          leftOut.add(new Write(space, key, value.get()));
+          large.add(new Write(space, key, List.of(value.get())));
         } else {
           encoder.add(family, space.slot(), key, value.orElse(null));
         }
@@ -182,6 +214,7 @@ public final class Writes {
       forgetSearches();
     }
     pending.clear();
+    large.clear();
     treeBytes = 0;
   }
 
