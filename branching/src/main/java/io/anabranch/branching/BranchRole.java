@@ -112,6 +112,11 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public long mostTransactionBytes() {
+    return Quota.MAX_BYTES;
+  }
+
+  @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     Branch branch = data().branch(id);
     if (branch != null) {

@@ -28,6 +28,7 @@ import io.anabranch.shard.state.Versions;
 import io.anabranch.shard.term.DiskWatch;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
@@ -223,6 +224,11 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public Versions versions() {
     return versions;
+  }
+
+  @Override
+  public StagingLimits stagingLimits() {
+    return config.stagingLimits();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.anabranch.shard;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.raft.RaftTuning;
+import io.anabranch.shard.term.StagingLimits;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +20,14 @@ public record ShardConfig(
     NodeKind kind,
     List<List<NodeId>> replicas,
     @Nullable NodeId preferredLeader,
-    RaftTuning tuning) {
+    RaftTuning tuning,
+    StagingLimits stagingLimits) {
   public ShardConfig(
       Path folder,
       int shard,
       NodeKind kind,
       List<List<NodeId>> replicas,
       @Nullable NodeId preferredLeader) {
-    this(folder, shard, kind, replicas, preferredLeader, RaftTuning.DEFAULT);
+    this(folder, shard, kind, replicas, preferredLeader, RaftTuning.DEFAULT, StagingLimits.DEFAULT);
   }
 }

@@ -33,6 +33,8 @@ final class ShardMachine implements StateMachine<Long> {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
   private static final Duration DISK_RETRY = Duration.ofSeconds(1);
 
+  private static final long SHARED_BATCH_BYTES = 4 << 20;
+
   private record Proposal(Bytes encoded, ShardCommand command) {}
 
   private final Replica replica;
@@ -89,6 +91,7 @@ final class ShardMachine implements StateMachine<Long> {
     Store store = replica.store();
     Batch shared = null;
     long lastIndex = 0;
+    long sharedBytes = 0;
     for (Command logged : commands) {
       ShardCommand command = decode(logged.data());
       if (command instanceof ShardCommand.Advance && shared != null) {
@@ -99,6 +102,12 @@ final class ShardMachine implements StateMachine<Long> {
         shared = shared == null ? store.batch() : shared;
         results.add(replica.applier().apply(store, shared, logged.index(), command));
         lastIndex = logged.index();
+        sharedBytes += logged.data().length();
+        if (sharedBytes > SHARED_BATCH_BYTES) {
+          shared.commit(lastIndex);
+          shared = null;
+          sharedBytes = 0;
+        }
         continue;
       }
       if (shared != null) {

@@ -51,10 +51,12 @@ class ShardLimitsTest {
   }
 
   @Test
-  void aTransactionPastItsLimitIsRefusedAndLeavesNothing() throws SQLException {
+  void aLargeStatementThatFailsAtItsLastRowLeavesNothing() throws SQLException {
     assertThat(
-            stateOf(() -> cluster.execute(PRODUCTION, "UPDATE t SET memo = repeat('x', 100000)")))
-        .isIn("54000", "53200");
+            stateOf(() ->
+                cluster.execute(
+                    PRODUCTION, "UPDATE t SET memo = 'new', n = 1 / (id - " + (ROWS - 1) + ")")))
+        .isEqualTo("22012");
 
     assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE memo = 'memo'"))
         .containsExactly("" + ROWS);

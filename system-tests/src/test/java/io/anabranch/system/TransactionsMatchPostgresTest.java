@@ -11,19 +11,20 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the same transactions, alone and against each other, here and in PostgreSQL. */
 class TransactionsMatchPostgresTest {
@@ -33,8 +34,42 @@ class TransactionsMatchPostgresTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
   @AutoClose private static final Postgres postgres = Postgres.start();
 
+  /**
+   * A connection. One with ballast follows each statement by an update that costs more than a
+   * transaction may hold in memory, so that all its writes and locks are staged on every shard.
+   */
+  private record Client(Connection connection, int ballast) implements AutoCloseable {
+    static final int NO_BALLAST = 0;
+
+    String outcome(String sql) {
+      String outcome = TransactionsMatchPostgresTest.outcome(connection, sql);
+      if (ballast != NO_BALLAST
+          && !outcome.startsWith("error")
+          && !List.of("COMMIT", "ROLLBACK").contains(sql)) {
+        assertThat(
+                TransactionsMatchPostgresTest.outcome(
+                    connection, "UPDATE ballast SET n = n + 1 WHERE client = " + ballast))
+            .startsWith("count");
+      }
+      return outcome;
+    }
+
+    @Override
+    public void close() throws SQLException {
+      connection.close();
+    }
+  }
+
   @BeforeAll
-  static void start() {
+  static void start() throws SQLException {
+    // Each index counts toward a row's cost, though these hold nothing.
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE ballast (id int, client int, n int, PRIMARY KEY (id, client));"
+            + IntStream.range(0, 100)
+                .mapToObj(i -> "CREATE INDEX ON ballast (n) WHERE n < -" + i + ";")
+                .collect(Collectors.joining()),
+        "INSERT INTO ballast SELECT i / 2, 1 + i % 2, 0 FROM generate_series(0, 799) i");
     cluster.ok("branch", "create", BRANCH);
   }
 
@@ -69,30 +104,42 @@ class TransactionsMatchPostgresTest {
   @MethodSource("schedules")
   void twoSessionsSeeWhatTheyWouldInPostgres(String schedule) throws Exception {
     String table = "t" + TABLES.incrementAndGet();
-    List<String> expected = run(postgres::connect, table, schedule);
-
-    assertThat(run(() -> cluster.connect(TestCluster.PRODUCTION), table, schedule))
+    List<String> expected =
+        run(_ -> new Client(postgres.connect(), Client.NO_BALLAST), table, schedule);
+    assertThat(
+            run(
+                _ -> new Client(cluster.connect(TestCluster.PRODUCTION), Client.NO_BALLAST),
+                table,
+                schedule))
+        .isEqualTo(expected);
+    assertThat(
+            run(
+                number -> new Client(cluster.connect(TestCluster.PRODUCTION), number),
+                table + "_large",
+                schedule))
+        .as("as large transactions")
         .isEqualTo(expected);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TestCluster.PRODUCTION, BRANCH})
-  void randomTransactionsReadTheirOwnWritesAsInPostgres(String database) throws Exception {
+  @CsvSource({"production, 0, 400", "work, 0, 400", "production, 1, 40", "work, 1, 20"})
+  void randomTransactionsReadTheirOwnWritesAsInPostgres(
+      String database, int ballast, int transactions) throws Exception {
     String table = "t" + TABLES.incrementAndGet();
     var random = new SplittableRandom(database.hashCode());
-    try (Connection ours = cluster.connect(database);
+    try (var ours = new Client(cluster.connect(database), ballast);
         Connection theirs = postgres.connect()) {
-      create(ours, table);
+      create(ours.connection(), table);
       create(theirs, table);
-      for (int i = 0; i < 400; i++) {
+      for (int i = 0; i < transactions; i++) {
         var history = new ArrayList<String>();
         for (String template : randomTransaction(random)) {
           String sql = named(template, table);
           String expected = outcome(theirs, sql);
           history.add(sql);
-          assertThat(outcome(ours, sql)).as("transaction %d: %s", i, history).isEqualTo(expected);
+          assertThat(ours.outcome(sql)).as("transaction %d: %s", i, history).isEqualTo(expected);
           if (expected.startsWith("error")) {
-            outcome(ours, "ROLLBACK TO s");
+            ours.outcome("ROLLBACK TO s");
             outcome(theirs, "ROLLBACK TO s");
           }
         }
@@ -134,12 +181,15 @@ class TransactionsMatchPostgresTest {
     return chosen;
   }
 
-  private static List<String> run(Callable<Connection> connections, String table, String schedule)
-      throws Exception {
+  private interface Clients {
+    Client open(int number) throws SQLException;
+  }
+
+  private static List<String> run(Clients clients, String table, String schedule) throws Exception {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
-        Connection first = connections.call();
-        Connection second = connections.call()) {
-      create(first, table);
+        Client first = clients.open(1);
+        Client second = clients.open(2)) {
+      create(first.connection(), table);
       var outcomes = new ArrayList<String>();
       Future<String> waiting = null;
       for (String step :
@@ -147,16 +197,16 @@ class TransactionsMatchPostgresTest {
                   + schedule
                   + "; 1 COMMIT; 2 COMMIT; 1 SELECT * FROM t ORDER BY k, id")
               .split("; ")) {
-        Connection connection = step.startsWith("1") ? first : second;
+        Client client = step.startsWith("1") ? first : second;
         String sql = named(step.substring(2), table);
         if (sql.isEmpty()) {
           outcomes.add(waiting.get(30, TimeUnit.SECONDS));
         } else if (step.charAt(1) == '&') {
-          waiting = threads.submit(() -> outcome(connection, sql));
+          waiting = threads.submit(() -> client.outcome(sql));
           Thread.sleep(200);
           outcomes.add(waiting.isDone() ? "did not wait" : "waits");
         } else {
-          outcomes.add(threads.submit(() -> outcome(connection, sql)).get(30, TimeUnit.SECONDS));
+          outcomes.add(threads.submit(() -> client.outcome(sql)).get(30, TimeUnit.SECONDS));
         }
       }
       return outcomes;

@@ -36,6 +36,13 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole) implements Da
   }
 
   @Override
+  public int treesWritten(TableId table) {
+    // One more tree lists the rows of production that the branch has replaced.
+    int trees = branch.overlay().rows().placement(table).treeCount() + 1;
+    return branch.pending() == null ? trees : 2 * trees;
+  }
+
+  @Override
   public boolean hasMisfits(TableId table, StoreReader store) {
     BaseTable base = branch.base().tables().get(table);
     return base != null && base.misfits(schema().table(table), branch.baseTrees(store)).any();

@@ -14,7 +14,7 @@ import java.util.Map;
  */
 public final class Quota {
   private static final long MAX_ROWS = 2_000_000;
-  private static final long MAX_BYTES = 2L << 30;
+  public static final long MAX_BYTES = 2L << 30;
 
   private final Map<DatabaseId, Long> bytesAllowed = new HashMap<>();
 

@@ -22,6 +22,10 @@ public record Placement(TreeId rows, Map<IndexId, TreeId> indexes, List<Guard> g
     return Objects.requireNonNull(indexes.get(index), "unplaced index");
   }
 
+  public int treeCount() {
+    return 1 + indexes.size() + guards.size();
+  }
+
   public Set<TreeId> trees() {
     Set<TreeId> trees = new HashSet<>(indexes.values());
     trees.add(rows);

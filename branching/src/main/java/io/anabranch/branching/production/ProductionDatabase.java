@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
@@ -19,6 +20,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Production on one shard, as transactions see it. */
@@ -36,6 +38,19 @@ record ProductionDatabase(ProductionTables tables) implements Database {
   @Override
   public TableReader shadow(TableId table, StoreReader store) {
     return PlacedReader.of(tables.pending().tables(), table, store);
+  }
+
+  @Override
+  public int treesWritten(TableId table) {
+    Placement present = tables.current().placement(table);
+    ProductionTables.Shadow shadow = tables.shadow();
+    if (shadow == null) {
+      return present.treeCount();
+    }
+    // A table that gets a new id is guessed to keep as many trees.
+    Placement next = shadow.tables().placements().get(table);
+    return present.treeCount()
+        + (present.equals(next) ? 0 : Objects.requireNonNullElse(next, present).treeCount());
   }
 
   @Override

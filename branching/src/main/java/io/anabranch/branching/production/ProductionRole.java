@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard of production: its tables, and the change log that its mirror reads. */
 public final class ProductionRole implements ShardRole {
+  private static final long MOST_TRANSACTION_BYTES = 256L << 30;
+
   private final ShardHost host;
   private final LogRetention retention;
   private final Waiters waiters;
@@ -74,6 +76,11 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public void admit(DatabaseId id, long bytes) {}
+
+  @Override
+  public long mostTransactionBytes() {
+    return MOST_TRANSACTION_BYTES;
+  }
 
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {

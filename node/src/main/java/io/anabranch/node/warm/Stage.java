@@ -23,6 +23,7 @@ import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.log.FolderDisk;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -97,7 +98,8 @@ final class Stage implements java.io.Closeable {
             NodeKind.PRODUCTION_SHARD,
             SHARDS,
             SHARDS.get(shard).getFirst(),
-            SMALL_LOG);
+            SMALL_LOG,
+            StagingLimits.DEFAULT);
     var retention = new LogRetention(1 << 20, Duration.ofMinutes(1));
     servers.put(
         member,

@@ -11,6 +11,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
+import io.anabranch.protocol.sql.StatementRequests.AwaitDrain;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.TransactionId;
@@ -145,6 +146,20 @@ public final class ClusterClient {
       CompletableFuture<Void> timer = scheduler.after(limit);
       scheduler.await(CompletableFuture.anyOf(Futures.successes(calls), timer));
       timer.cancel(false);
+    }
+  }
+
+  /**
+   * Waits until a large transaction that has committed holds no more locks, so that its client's
+   * next statement finds none, and so that no client writes faster than its shards drain.
+   */
+  void awaitDrain(int shard, TransactionId id) {
+    try {
+      while (!scheduler.await(router.call(shard, new AwaitDrain(id))).done()) {
+        // The shard has waited before it answered.
+      }
+    } catch (CallException | SqlException e) {
+      // The commit stands, and the shard drains it once it is back.
     }
   }
 

@@ -170,6 +170,9 @@ public final class Session {
     } finally {
       cancellation.unwatch();
     }
+    if (answer.large()) {
+      cluster.awaitDrain(shard, id);
+    }
     cluster.slots().giveBack(id);
     if (answer.position() != StatementRequests.NO_POSITION) {
       committed(new TreeMap<>(Map.of(shard, answer.position())));

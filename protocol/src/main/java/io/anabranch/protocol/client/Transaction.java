@@ -49,9 +49,6 @@ public final class Transaction {
   /** Undoing only frees locks early, so the caller waits no longer. The router goes on trying. */
   private static final Duration UNDO_WAIT = Duration.ofSeconds(1);
 
-  /** A large commit takes long on a healthy shard too, and must not end in 40003 for that. */
-  private static final Duration PATIENCE_PER_ROW = Duration.ofNanos(200_000);
-
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
   public interface Running {
     Result await();
@@ -63,6 +60,7 @@ public final class Transaction {
     int lastSent;
     int keepThrough;
     long lockWaitNanos;
+    boolean large;
 
     /** The first step that wrote or locked something, or none. */
     int firstEffect = Integer.MAX_VALUE;
@@ -84,7 +82,7 @@ public final class Transaction {
   private final Map<TableId, Integer> written = new HashMap<>();
 
   private int steps;
-  private long rowsAffected;
+
   private boolean ended;
 
   Transaction(Session session) {
@@ -190,7 +188,13 @@ public final class Transaction {
       updates.send(cluster, session.database().id());
       if (!participants.isEmpty()) {
         commit(participants);
+        List<Integer> large =
+            participants.stream()
+                .map(Participant::shard)
+                .filter(shard -> join(shard).large)
+                .toList();
         participants.forEach(participant -> leave(participant.shard()));
+        large.forEach(shard -> cluster.awaitDrain(shard, id));
       }
       outcomeKnown = true;
     } catch (SqlException e) {
@@ -274,7 +278,7 @@ public final class Transaction {
     Participant decider = decider(participants);
     List<Participant> others =
         participants.stream().filter(other -> other.shard() != decider.shard()).toList();
-    Duration patience = Router.PATIENCE.plus(PATIENCE_PER_ROW.multipliedBy(rowsAffected));
+    Duration patience = Router.PATIENCE;
     var decision =
         new Commit(decider.step(), others, patience, cluster.seen(decider.shard()), false);
     boolean pair = others.size() == 1;
@@ -347,7 +351,7 @@ public final class Transaction {
     Part part = join(shard);
     part.token = answer.token();
     part.lockWaitNanos = answer.lockWaitNanos();
-    rowsAffected += page.count();
+    part.large |= answer.large();
     part.keepThrough = request.step().number();
     if (page.count() > 0) {
       part.firstEffect = Math.min(part.firstEffect, part.keepThrough);

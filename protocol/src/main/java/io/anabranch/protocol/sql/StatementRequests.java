@@ -72,8 +72,10 @@ public final class StatementRequests {
    * A reply, the transaction's token, and the position if the statement committed.
    *
    * @param lockWaitNanos how long an open transaction has waited for locks on this shard so far
+   * @param large whether the transaction is staged, so that its commit will take time to drain
    */
-  public record Answer(Reply reply, long token, long lockWaitNanos, long position, Seen seen) {}
+  public record Answer(
+      Reply reply, long token, long lockWaitNanos, long position, boolean large, Seen seen) {}
 
   /**
    * Reads without locks, from one snapshot.
@@ -123,6 +125,13 @@ public final class StatementRequests {
 
   /** Fails the transaction's running statement with 57014, unless it is already committing. */
   public record Interrupt(TransactionId transaction) implements Request<Done> {}
+
+  /**
+   * Waits a while for a large transaction that has committed to be drained, which frees its locks.
+   */
+  public record AwaitDrain(TransactionId transaction) implements Request<Drained> {}
+
+  public record Drained(boolean done) {}
 
   /** Rolls a transaction back, unless it is already committing. */
   public record Rollback(TransactionId transaction) implements Request<Done> {}

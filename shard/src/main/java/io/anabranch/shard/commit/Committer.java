@@ -5,13 +5,14 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.DiskRoom;
 import io.anabranch.shard.term.Term;
-import io.anabranch.shard.txn.Retranslation;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
@@ -55,6 +56,7 @@ public final class Committer {
         !others.isEmpty(),
         changes -> {
           long startNanos = term.nanos();
+          boolean staged = transaction.staging().writes() != null;
           CompletableFuture<Long> applied =
               term.propose(
                   new ShardCommand.Commit(
@@ -64,8 +66,8 @@ public final class Committer {
                       reply,
                       others,
                       term.epochMillis()),
-                  transaction.locks().size() <= SMALL_COMMIT_ROWS);
-          boolean small = changes.size() <= SMALL_COMMIT_ROWS;
+                  !staged && transaction.locks().size() <= SMALL_COMMIT_ROWS);
+          boolean small = !staged && changes.size() <= SMALL_COMMIT_ROWS;
           List<LockKey> passedOn = small ? passOnRows(transaction, changes) : List.of();
           return applied.thenApply(position -> {
             passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
@@ -83,6 +85,14 @@ public final class Committer {
 
   CompletableFuture<Long> prepare(
       ShardTransaction transaction, int decider, Prepared.@Nullable Rider rider) {
+    if (rider != null && transaction.staging().writes() != null) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a transaction that holds DDL may not also write this many rows",
+              null,
+              "Commit the DDL and the rows in separate transactions."));
+    }
     return whenAdmitted(
         transaction,
         false,
@@ -100,7 +110,13 @@ public final class Committer {
           return term.propose(
               new ShardCommand.Prepare(
                   transaction.id(),
-                  new Prepared(transaction.database(), decider, changes, otherLocks, rider)));
+                  new Prepared(
+                      transaction.database(),
+                      decider,
+                      changes,
+                      otherLocks,
+                      rider,
+                      transaction.staging().writes())));
         });
   }
 
@@ -138,9 +154,12 @@ public final class Committer {
       ShardTransaction transaction, boolean decides) {
     transaction.requireAlive();
     term.database(transaction.database());
-    CompletableFuture<Void> translating = Retranslation.ifNeeded(term, transactions, transaction);
-    if (translating != null) {
-      return translating;
+    CompletableFuture<Void> unsettled = transactions.unsettled(transaction);
+    if (unsettled == null) {
+      unsettled = transactions.stager().moveRest(transaction);
+    }
+    if (unsettled != null) {
+      return unsettled;
     }
     if (term.bytesInFlight() > MAX_BYTES_IN_FLIGHT) {
       return term.settled();
@@ -151,17 +170,15 @@ public final class Committer {
   /** Returns what to wait for if only this replica lacks room, and throws if the shard does. */
   private @Nullable CompletableFuture<Void> lackOfRoom(
       ShardTransaction transaction, List<RowChange> changes) {
-    long bytes = transaction.writes().bytes();
-    boolean onlyDeletes = changes.stream().allMatch(change -> change.after() == null);
-    if (!changes.isEmpty() && !term.shard().disks().admits(bytes, onlyDeletes)) {
-      if (term.shard().disks().successorAdmits(onlyDeletes)) {
-        return term.after(Term.TICK);
-      }
-      throw new SqlException(
-          SqlState.DISK_FULL,
-          "the disks of shard " + term.shard().shard() + " are nearly full",
-          null,
-          "Free some disk on the shard's nodes. Reads still work.");
+    StagedWrites staged = transaction.staging().writes();
+    long bytes = staged == null ? transaction.writes().bytes() : staged.size().bytes();
+    boolean onlyDeletes =
+        staged == null
+            ? changes.stream().allMatch(change -> change.after() == null)
+            : staged.size().onlyDeletes();
+    CompletableFuture<Void> room = bytes == 0 ? null : DiskRoom.obstacle(term, bytes, onlyDeletes);
+    if (room != null) {
+      return room;
     }
     if (!onlyDeletes) {
       term.shard().role().admit(transaction.database(), bytes);

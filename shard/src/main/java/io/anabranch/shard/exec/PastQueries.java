@@ -15,8 +15,9 @@ import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
-import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedDatabase;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Undecided;
 import io.anabranch.shard.state.Version;
 import io.anabranch.shard.switching.Gates;
@@ -121,8 +122,7 @@ public final class PastQueries {
         version.undecided().stream()
             .filter(undecided ->
                 undecided.prepared().database().equals(statement.database())
-                    && OwnRows.meets(
-                        undecided.changes(source.table()), source, statement.arguments()))
+                    && undecided.mayMeet(source, statement.arguments()))
             .toList();
     var concluded =
         CompletableFuture.allOf(
@@ -135,6 +135,12 @@ public final class PastQueries {
             .filter(undecided -> undecided.isVisible(at))
             .flatMap(undecided -> undecided.changes(source.table()).values().stream())
             .toList();
+    for (Undecided undecided : met) {
+      StagedWrites staged = undecided.prepared().staged();
+      if (staged != null && undecided.isVisible(at)) {
+        database = new StagedDatabase(database, staged);
+      }
+    }
     try (Snapshot store = version.open()) {
       return queries
           .firstPage(

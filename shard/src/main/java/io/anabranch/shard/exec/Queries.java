@@ -78,7 +78,8 @@ public final class Queries {
       StoreReader store) {
     Statement statement = query.statement();
     boolean misfits = view.database().hasMisfits(compiled.rules().table().id(), store);
-    if (statement.arguments().ranges().isEmpty()
+    if ((transaction == null || transaction.staging().writes() == null)
+        && statement.arguments().ranges().isEmpty()
         && statement.arguments().keys().size() <= KEYS_READ_ON_LOOP) {
       try (Scan scan = reads.scanOf(view, store, statement, compiled, transaction)) {
         Scan.Slice slice = scan.next(term::nanos);

@@ -10,9 +10,12 @@ import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.query.Scan;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedDatabase;
+import io.anabranch.shard.staging.StagedRows;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.switching.Gates;
 import io.anabranch.shard.term.Term;
-import io.anabranch.shard.txn.Retranslation;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
@@ -57,7 +60,7 @@ public final class Reads {
       return null;
     }
     transaction.requireAlive();
-    return Retranslation.ifNeeded(term, transactions, transaction);
+    return transactions.unsettled(transaction);
   }
 
   /** Returns the newest committed rows. */
@@ -70,9 +73,14 @@ public final class Reads {
       Statement statement,
       Compiler.OnTable compiled,
       @Nullable ShardTransaction transaction) {
+    StagedWrites staged = transaction == null ? null : transaction.staging().writes();
     return scans.open(
         statement.database(),
-        view.snapshot(),
+        staged == null
+            ? view.snapshot()
+            : () ->
+                new SnapshotWithScratch(
+                    view.snapshot().get(), term.shard().store().snapshot(), staged.scratch()),
         snapshot -> scanOf(view, snapshot, statement, compiled, transaction));
   }
 
@@ -86,11 +94,20 @@ public final class Reads {
     TableId table = compiled.rules().table().id();
     NavigableMap<Bytes, WriteSet.Write> writes =
         transaction == null ? Collections.emptyNavigableMap() : transaction.writes().of(table);
+    StagedWrites staged = transaction == null ? null : transaction.staging().writes();
+    Database database = view.database();
+    List<RowChange> concluded = view.concluded();
+    if (staged != null) {
+      database = new StagedDatabase(database, staged);
+      var own = new StagedRows(staged, store);
+      concluded =
+          concluded.stream().filter(change -> own.write(table, change.key()) == null).toList();
+    }
     return new Scan(
         compiled.plan(),
         statement.arguments(),
-        view.database().table(table, store),
-        ownRows(writes, view.concluded(), compiled, statement.arguments()));
+        database.table(table, store),
+        ownRows(writes, concluded, compiled, statement.arguments()));
   }
 
   private static OwnRows ownRows(

@@ -168,8 +168,12 @@ final class RunningStatement implements ShardTransaction.Running {
   }
 
   private void take(List<Bytes> newItems) {
+    take(newItems, 0);
+  }
+
+  private void take(List<Bytes> newItems, int from) {
     items = newItems;
-    next = 0;
+    next = from;
     locksBeforeItem = transaction.locks().size();
     workOnItems();
   }
@@ -188,6 +192,12 @@ final class RunningStatement implements ShardTransaction.Running {
       }
       next++;
       locksBeforeItem = transaction.locks().size();
+      CompletableFuture<Void> move = transactions.stager().moveIfDue(transaction);
+      if (move != null) {
+        failingRow = -1;
+        after(move, _ -> take(items, next));
+        return;
+      }
     }
     if (scan != null && scan.hasMore() && !rows.satisfied()) {
       after(term.onLoop(scan.next()), slice -> take(slice.candidates()));

@@ -66,7 +66,7 @@ public final class Statements {
     Receipt receipt = term.state().receiptOf(id);
     if (receipt != null) {
       return CompletableFuture.completedFuture(
-          answer(Objects.requireNonNull(receipt.reply()), receipt.position()));
+          committed(id, Objects.requireNonNull(receipt.reply()), receipt.position()));
     }
     if (term.state().mayHaveForgotten(id, request.seen().logIndex())) {
       return CompletableFuture.completedFuture(
@@ -87,9 +87,9 @@ public final class Statements {
                     new StatementRequests.Origin(version, null))
                 .start()
                 .thenCompose(reply ->
-                    transaction.writes().isEmpty()
-                        ? endWithoutCommit(transaction, reply)
-                        : commit(transaction, reply, version)));
+                    transaction.hasWrites()
+                        ? commit(transaction, reply, version)
+                        : endWithoutCommit(transaction, reply)));
     return attach(transaction);
   }
 
@@ -117,6 +117,7 @@ public final class Statements {
                                 transaction.token(),
                                 transaction.lockWaitNanos(),
                                 StatementRequests.NO_POSITION,
+                                transaction.staging().writes() != null,
                                 cuts.seen()));
                   }));
     }
@@ -128,6 +129,16 @@ public final class Statements {
       transactions.enter(request.step());
     }
     return locksFreed();
+  }
+
+  /** Says whether a commit is drained, once it is or once the gateway should hear something. */
+  public CompletableFuture<StatementRequests.Drained> awaitDrain(
+      StatementRequests.AwaitDrain request) {
+    return transactions
+        .stager()
+        .drains()
+        .awaitAtMost(request.transaction(), Term.TICK.multipliedBy(CALLER_TICKS))
+        .thenApply(StatementRequests.Drained::new);
   }
 
   public Done interrupt(StatementRequests.Interrupt request) {
@@ -190,7 +201,7 @@ public final class Statements {
       ShardTransaction transaction, Reply reply, long version) {
     return committer
         .commit(transaction, loggable(reply), List.of())
-        .thenApply(position -> answer(reply, position))
+        .thenApply(position -> committed(transaction.id(), reply, position))
         .exceptionallyCompose(failure -> {
           if (!(Futures.cause(failure) instanceof SqlException refusal)
               || transaction.stage() != Stage.COMMITTING) {
@@ -256,6 +267,11 @@ public final class Statements {
   }
 
   private Answer answer(Reply reply, long position) {
-    return new Answer(reply, 0, 0, position, cuts.seen());
+    return new Answer(reply, 0, 0, position, false, cuts.seen());
+  }
+
+  private Answer committed(TransactionId id, Reply reply, long position) {
+    return new Answer(
+        reply, 0, 0, position, transactions.stager().drains().includes(id), cuts.seen());
   }
 }

@@ -87,7 +87,7 @@ public final class Succession {
     List<ShardTransaction> behind = all.stream().filter(saves::isBehind).toList();
     boolean heavy =
         behind.stream().mapToLong(transaction -> transaction.memory().used()).sum() > QUICK_WEIGHT;
-    boolean replaying = all.stream().anyMatch(transaction -> transaction.translating() != null);
+    boolean replaying = all.stream().anyMatch(Succession::wouldStartOver);
     if ((heavy || replaying) && cause == HandoverCause.PREFERENCE) {
       return CompletableFuture.completedFuture(false);
     }
@@ -109,6 +109,12 @@ public final class Succession {
           transactions.all().stream().filter(saves::isBehind).forEach(saves::save);
           return true;
         });
+  }
+
+  /** No copy holds a translation or a statement that is under way, and a large one is long. */
+  private static boolean wouldStartOver(ShardTransaction transaction) {
+    return transaction.translating() != null
+        || (transaction.staging().writes() != null && transaction.isRunningStatement());
   }
 
   private static long savedWeight(ShardTransaction transaction) {

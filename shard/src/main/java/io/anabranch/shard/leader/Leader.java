@@ -89,7 +89,7 @@ public final class Leader {
     deadlocks = new Deadlocks(term, transactions);
     orphans = new Orphans(term, transactions);
     riders = new Riders(term, transactions, participation, cuts);
-    switches = new Switches(term, gates, cuts, survey, riders);
+    switches = new Switches(term, transactions, gates, cuts, survey, riders);
     gates.resume();
     term.later(this::tick);
   }

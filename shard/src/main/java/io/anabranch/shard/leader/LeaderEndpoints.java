@@ -8,6 +8,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.Position;
@@ -98,6 +99,10 @@ public final class LeaderEndpoints {
         StatementRequests.Interrupt.class,
         gateways,
         (leader, request) -> leader.statements.interrupt(request));
+    serve(
+        StatementRequests.AwaitDrain.class,
+        gateways,
+        (leader, request) -> leader.statements.awaitDrain(request));
     serve(
         StatementRequests.Rollback.class,
         gateways,
@@ -230,11 +235,15 @@ public final class LeaderEndpoints {
     };
   }
 
-  /** No cut may fall inside a swap, so an armed shard holds nothing. */
+  /** No cut may fall inside a swap or a large commit, so such a shard holds nothing. */
   private static CompletableFuture<CutRequests.Held> hold(Leader leader, CutRequests.Hold request) {
     return leader
         .cuts
-        .startHold(request.cutId(), leader.gates::isEmpty)
+        .startHold(
+            request.cutId(),
+            () ->
+                leader.gates.isEmpty()
+                    && !leader.transactions.putOffByLargeCommit(DatabaseId.PRODUCTION))
         .thenCompose(_ ->
             leader.cuts.stands(request.cutId())
                 ? CompletableFuture.anyOf(

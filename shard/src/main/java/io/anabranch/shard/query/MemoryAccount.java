@@ -12,18 +12,22 @@ public final class MemoryAccount implements AutoCloseable {
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 2;
   private static final AtomicLong RESERVED = new AtomicLong();
 
-  /** Accounts grow by this much, and the first such amount is free, so small work never fails. */
-  private static final long STEP_BYTES = 64 << 10;
+  /** The rest is kept for small accounts, so that large work cannot shut small work out. */
+  private static final long LARGE_BUDGET_BYTES = BUDGET_BYTES / 8 * 7;
+
+  private static final long SMALL_BYTES = 64 << 10;
+  private static final long FIRST_STEP_BYTES = 4 << 10;
 
   private long used;
   private long reserved;
 
   /** Counts more bytes, or fewer if negative. Fails with 53200 when the process has no room. */
   public void add(long bytes) {
-    long lacking = used + bytes - STEP_BYTES - reserved;
-    if (lacking > 0) {
-      long more = lacking + STEP_BYTES;
-      if (RESERVED.addAndGet(more) > BUDGET_BYTES) {
+    long lacking = used + bytes - reserved;
+    if (lacking > 0 && bytes >= 0) {
+      long more = lacking + Math.clamp(used, FIRST_STEP_BYTES, SMALL_BYTES);
+      if (RESERVED.addAndGet(more)
+          > (used + bytes > SMALL_BYTES ? LARGE_BUDGET_BYTES : BUDGET_BYTES)) {
         RESERVED.addAndGet(-more);
         throw new SqlException(
             SqlState.OUT_OF_MEMORY,
@@ -35,6 +39,11 @@ public final class MemoryAccount implements AutoCloseable {
       }
       reserved += more;
     }
+    used += bytes;
+  }
+
+  /** Counts bytes that cannot be refused. The next {@link #add} must find room for them too. */
+  public void addRegardless(long bytes) {
     used += bytes;
   }
 

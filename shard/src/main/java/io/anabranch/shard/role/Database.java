@@ -19,6 +19,9 @@ public interface Database {
 
   TableReader table(TableId table, StoreReader store);
 
+  /** Returns about how many trees a commit writes for one row of a table, shadows included. */
+  int treesWritten(TableId table);
+
   /** Returns a table as the pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);
 

@@ -35,6 +35,9 @@ public interface ShardRole extends AutoCloseable {
   /** Throws the error that refuses a commit of this many more bytes, if there is one. */
   void admit(DatabaseId id, long bytes);
 
+  /** Returns the most bytes of keys and rows that one transaction may write here. */
+  long mostTransactionBytes();
+
   /** Applies a commit and returns its position. Each key appears once. */
   long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis);
 

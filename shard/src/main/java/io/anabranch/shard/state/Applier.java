@@ -1,16 +1,19 @@
 package io.anabranch.shard.state;
 
+import com.google.common.collect.Maps;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -28,6 +31,7 @@ public final class Applier {
   private final TreeDigests digests;
   private final Versions versions;
   private final SwitchApplier switches;
+  private final StagedApplier large;
 
   public Applier(ShardState state, ShardRole role, TreeDigests digests, Versions versions) {
     this.versions = versions;
@@ -35,6 +39,7 @@ public final class Applier {
     this.role = role;
     this.digests = digests;
     this.switches = new SwitchApplier(state, role);
+    this.large = new StagedApplier(state, role);
   }
 
   /** Returns the trees that this replica must have before it can apply the command. */
@@ -56,6 +61,8 @@ public final class Applier {
         return lease(batch, lease.lease());
       }
       case ShardCommand.Prepare prepare -> prepare(batch, prepare);
+      case ShardCommand.Stage stage -> large.stage(batch, stage);
+      case ShardCommand.Drain drain -> large.drain(store, batch, drain);
       case ShardCommand.Save save -> save(batch, save);
       case ShardCommand.Conclude conclude -> conclude(batch, index, conclude);
       case ShardCommand.Advance advance -> advance(store, batch, index, advance.stamp());
@@ -77,7 +84,7 @@ public final class Applier {
           state.stamp(),
           stamp - 1,
           store.snapshot(),
-          role.databases(),
+          Map.copyOf(Maps.transformEntries(role.databases(), state::withUndrained)),
           state.prepared().all());
       state.setStamp(batch, stamp);
     }
@@ -98,10 +105,14 @@ public final class Applier {
 
   private long commit(Batch batch, long index, ShardCommand.Commit commit) {
     state.saved().remove(batch, commit.transaction());
-    if (role.database(commit.database()) == null && !commit.changes().isEmpty()) {
+    if (role.database(commit.database()) == null
+        && (!commit.changes().isEmpty() || state.staged().get(commit.transaction()) != null)) {
+      large.discard(batch, commit.transaction());
       return DROPPED;
     }
-    long position = write(batch, commit.database(), commit.changes(), commit.epochMillis());
+    long position =
+        write(
+            batch, commit.transaction(), commit.database(), commit.changes(), commit.epochMillis());
     record(
         batch,
         commit.transaction(),
@@ -133,12 +144,24 @@ public final class Applier {
             ? OptionalLong.of(Objects.requireNonNullElse(conclude.stamp(), 0L))
             : OptionalLong.empty());
     if (conclude.commit() && role.database(prepared.database()) != null) {
-      long position = write(batch, prepared.database(), prepared.changes(), conclude.epochMillis());
+      long position =
+          write(batch, id, prepared.database(), prepared.changes(), conclude.epochMillis());
       record(batch, id, new Receipt(id.sequence(), position, null, index, conclude.epochMillis()));
+    } else {
+      large.discard(batch, id);
     }
   }
 
-  private long write(Batch batch, DatabaseId database, List<RowChange> changes, long epochMillis) {
+  private long write(
+      Batch batch,
+      TransactionId id,
+      DatabaseId database,
+      List<RowChange> changes,
+      long epochMillis) {
+    StagedWrites staged = state.staged().get(id);
+    if (staged != null) {
+      return large.commit(batch, id, staged, epochMillis);
+    }
     return changes.isEmpty()
         ? StatementRequests.NO_POSITION
         : role.commit(batch, database, changes, epochMillis);
@@ -161,7 +184,9 @@ public final class Applier {
   private void mark(Batch batch, ShardCommand.Mark mark) {
     if (mark.cutId() > state.marker().cutId()) {
       long position = role.mark(batch, mark.cutId(), mark.epochMillis());
-      state.setMarker(batch, new ShardState.Marker(mark.cutId(), position, mark.valid()));
+      // A branch that stopped here would hold part of a large commit.
+      boolean whole = state.staged().all().values().stream().noneMatch(StagedWrites::committed);
+      state.setMarker(batch, new ShardState.Marker(mark.cutId(), position, mark.valid() && whole));
     }
   }
 

@@ -3,6 +3,7 @@ package io.anabranch.shard.state;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.staging.StagedWrites;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param changes always in the database's present schema: a swap translates them
  * @param locks the row and advisory locks that the changes do not imply
  * @param rider set if a schema switch decides it, in place of the decider
+ * @param staged all its writes and locks, if it is large; no swap comes while it is prepared
  */
 public record Prepared(
     DatabaseId database,
     int decider,
     List<RowChange> changes,
     List<LockKey> locks,
-    @Nullable Rider rider) {
+    @Nullable Rider rider,
+    @Nullable StagedWrites staged) {
 
   /**
    * Ties a transaction to the switch of its own DDL.
@@ -45,7 +48,7 @@ public record Prepared(
     List<RowChange> all =
         Stream.concat(translated.changes.stream(), rider.firstRows().stream()).toList();
     return new Prepared(
-        database, decider, all, translated.locks, new Rider(switchId, List.of(), true));
+        database, decider, all, translated.locks, new Rider(switchId, List.of(), true), staged);
   }
 
   /** Returns whether it wrote or locked rows of a table that a swap changes. */
@@ -71,7 +74,7 @@ public record Prepared(
       }
     }
     List<LockKey> kept = locks.stream().filter(lock -> survives(lock, translation)).toList();
-    return new Prepared(database, decider, translated, kept, rider);
+    return new Prepared(database, decider, translated, kept, rider, staged);
   }
 
   private static boolean survives(LockKey lock, Translation translation) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param stepsByToken for each token that its gateway may hold, the last step that this state has
  *     in common with the state that the token named
  * @param doom why it can no longer commit, if it is kept only to say so
+ * @param scratch where its other writes and locks are, if it has staged any
  */
 public record SavedTransaction(
     DatabaseId database,
@@ -26,7 +27,8 @@ public record SavedTransaction(
     List<HeldLock> locks,
     List<Write> writes,
     List<SchemaChange> missedSwaps,
-    Reply.@Nullable Failed doom) {
+    Reply.@Nullable Failed doom,
+    @Nullable Long scratch) {
   /** One version of a row, or its deletion. The row that it replaces is read again. */
   public record Write(int step, TableId table, Bytes key, @Nullable Bytes row) {}
 

@@ -10,6 +10,8 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.staging.Piece;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +29,8 @@ public sealed interface ShardCommand {
   }
 
   /**
-   * Commits a transaction's changes here, and records its outcome. With other participants, it is
-   * also the decision that they commit.
+   * Commits a transaction's changes here, or else what it has staged, and records its outcome. With
+   * other participants, it is also the decision that they commit.
    *
    * @param reply what to tell a gateway that repeats an autocommit statement
    */
@@ -45,6 +47,16 @@ public sealed interface ShardCommand {
   /** Promises to commit if the deciding shard does. */
   @WireTag(0x3b10c8)
   record Prepare(TransactionId transaction, Prepared prepared) implements Transactional {}
+
+  /** Adds a piece to what a large transaction has staged, or undoes some of it, or drops it all. */
+  @WireTag(0x5a17c3)
+  record Stage(TransactionId transaction, @Nullable StagedWrites staged, List<Piece.Entry> entries)
+      implements Transactional {}
+
+  /** Moves the next rows of a large transaction that has committed into their tables. */
+  @WireTag(0xd4e2b9)
+  record Drain(TransactionId transaction, int mostRows, long mostBytes, long epochMillis)
+      implements ShardCommand {}
 
   /** Replaces or erases the copy of an open transaction. Its commit or prepare erases it too. */
   @WireTag(0xb69494)

@@ -5,6 +5,9 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.protocol.sql.TransactionId.Slot;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedDatabase;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import java.util.List;
@@ -37,6 +40,8 @@ public final class ShardState {
       new MetaTable<>('p', TransactionId.class, Prepared.class);
   private final MetaTable<TransactionId, SavedTransaction> saved =
       new MetaTable<>('t', TransactionId.class, SavedTransaction.class);
+  private final MetaTable<TransactionId, StagedWrites> staged =
+      new MetaTable<>('l', TransactionId.class, StagedWrites.class);
   private final MetaTable<TransactionId, Decision> decisions =
       new MetaTable<>('d', TransactionId.class, Decision.class);
   private final MetaTable<DatabaseId, SwitchRecord> switches =
@@ -51,8 +56,8 @@ public final class ShardState {
 
   public void load(StoreReader store) {
     List.of(
-            receipts, prepared, saved, decisions, switches, counters, marker, notice, forgotten,
-            stamp)
+            receipts, prepared, saved, staged, decisions, switches, counters, marker, notice,
+            forgotten, stamp)
         .forEach(table -> table.load(store));
   }
 
@@ -66,6 +71,21 @@ public final class ShardState {
 
   public MetaTable<TransactionId, SavedTransaction> saved() {
     return saved;
+  }
+
+  public MetaTable<TransactionId, StagedWrites> staged() {
+    return staged;
+  }
+
+  /** Returns a database with the rows of the large commits that are not yet in its tables. */
+  public Database withUndrained(DatabaseId id, Database stored) {
+    Database whole = stored;
+    for (StagedWrites writes : staged.all().values()) {
+      if (writes.committed() && writes.database().equals(id)) {
+        whole = new StagedDatabase(whole, writes);
+      }
+    }
+    return whole;
   }
 
   public MetaTable<TransactionId, Decision> decisions() {

@@ -3,7 +3,11 @@ package io.anabranch.shard.state;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import io.anabranch.shard.query.OwnRows;
+import io.anabranch.shard.staging.StagedWrites;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,6 +42,14 @@ public final class Undecided {
               .forEach(change -> changes.put(change.key(), change));
           return changes;
         });
+  }
+
+  /** Returns whether a read may meet what it wrote. */
+  public boolean mayMeet(Operation.Source source, Arguments arguments) {
+    StagedWrites staged = prepared.staged();
+    return staged != null
+        ? staged.mayMeet(source, arguments)
+        : OwnRows.meets(changes(source.table()), source, arguments);
   }
 
   /** Completes while the log's conclusion is being applied, so no reader may go on in that task. */

@@ -136,8 +136,12 @@ final class Attempt {
       return blockUntil(over);
     }
     long rows = check.touching(changes);
-    if (rows == 0
-        || (rows <= MAX_CHECKED_ROWS && shadowsComplete() && check.fits(transaction, changes))) {
+    // No swap may come between the commit of a large transaction and the end of its drain.
+    if (transaction.staging().writes() == null
+        && (rows == 0
+            || (rows <= MAX_CHECKED_ROWS
+                && shadowsComplete()
+                && check.fits(transaction, changes)))) {
       return null;
     }
     if (stage == Stage.CHECKING) {

@@ -12,6 +12,7 @@ import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,16 +29,25 @@ public final class Switches {
   private final Term term;
   private final Gates gates;
   private final Cuts cuts;
+  private final Transactions transactions;
   private final Readiness readiness;
   private final Riders riders;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
 
-  public Switches(Term term, Gates gates, Cuts cuts, ReplicaSurvey survey, Riders riders) {
+  public Switches(
+      Term term,
+      Transactions transactions,
+      Gates gates,
+      Cuts cuts,
+      ReplicaSurvey survey,
+      Riders riders) {
     this.riders = riders;
     this.term = term;
     this.gates = gates;
     this.cuts = cuts;
+    this.transactions = transactions;
+    transactions.onLargeCommitEnded(this::changed);
     this.readiness = new Readiness(term, survey, this::changed);
   }
 
@@ -263,7 +273,13 @@ public final class Switches {
     if (record.switchId() != switchId) {
       return record.switchId() < switchId ? Phase.UNKNOWN : Phase.CANCELLED;
     }
-    return record.phase() == Phase.BUILDING ? readiness.phase(id) : record.phase();
+    if (record.phase() != Phase.BUILDING) {
+      return record.phase();
+    }
+    Phase built = readiness.phase(id);
+    // Until a large commit is drained the shadows lack its rows, and may show misfits that are
+    // none.
+    return built == Phase.READY && transactions.putOffByLargeCommit(id) ? Phase.VERIFYING : built;
   }
 
   private CompletableFuture<Progress> report(DatabaseId id, long switchId) {

@@ -36,6 +36,8 @@ public interface LocalShard {
 
   DiskWatch disks();
 
+  StagingLimits stagingLimits();
+
   RaftGroup<Long> raft();
 
   /** Returns the way to the other shards of this cluster. */

@@ -8,6 +8,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.raft.RaftGroup;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
@@ -72,7 +73,7 @@ public final class Term {
     if (database == null) {
       throw missingDatabase();
     }
-    return database;
+    return state().withUndrained(id, database);
   }
 
   public static SqlException missingDatabase() {
@@ -91,6 +92,11 @@ public final class Term {
    */
   public CompletableFuture<Long> propose(ShardCommand command, boolean fewRows) {
     Bytes encoded = Wire.encode(ShardCommand.class, command);
+    if (encoded.length() > RaftGroup.MAX_COMMAND_BYTES) {
+      // Raft would refuse this one alone, and later commands count on all earlier ones.
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "the change is too large for a shard's log");
+    }
     bytesInFlight += encoded.length();
     shard.proposing(encoded, command);
     boolean brief = fewRows && encoded.length() <= BRIEF_COMMAND_BYTES;

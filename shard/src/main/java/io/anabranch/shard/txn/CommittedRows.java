@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.shard.role.TableReader;
+import io.anabranch.shard.staging.StagedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,8 @@ public final class CommittedRows {
       credit = Math.min(MAX_CREDIT, credit + 1);
       return null;
     }
-    if (credit < SEEK_COST) {
+    // A seek through a large delete that is draining would pass every one of its rows.
+    if (credit < SEEK_COST || table instanceof StagedTable) {
       return table.get(key);
     }
     credit -= SEEK_COST;

@@ -1,20 +1,37 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.SavedTransaction.HeldLock;
+import io.anabranch.shard.term.StagingLimits;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One transaction's locks, in the order taken, and its wait. Only {@link LockTable} changes it. */
+/**
+ * The locks that one transaction has in memory, in the order taken, and its wait. Only {@link
+ * LockTable} changes it.
+ */
 public final class HeldLocks {
+  private static final int OVERHEAD_BYTES = 160;
+
+  private final MemoryAccount memory;
   private final List<HeldLock> held = new ArrayList<>();
+
+  /** Its staged locks that others wait for, which the table lists only for so long. */
+  private final Set<LockKey> contended = new LinkedHashSet<>(0);
+
+  private long keyBytes;
   private int highestStep;
   private LockTable.@Nullable Wait wait;
 
-  HeldLocks() {}
+  HeldLocks(MemoryAccount memory) {
+    this.memory = memory;
+  }
 
   public int size() {
     return held.size();
@@ -28,18 +45,27 @@ public final class HeldLocks {
     return held.stream();
   }
 
+  /** Returns their cost in the units of {@link StagingLimits}. */
+  long cost() {
+    return held.size() + keyBytes / StagingLimits.BYTES_PER_UNIT;
+  }
+
   void add(int step, LockKey key) {
     held.add(new HeldLock(step, key));
     highestStep = Math.max(highestStep, step);
+    count(key, 1);
   }
 
   HeldLock removeLast() {
-    return held.removeLast();
+    HeldLock last = held.removeLast();
+    count(last.key(), -1);
+    return last;
   }
 
   List<HeldLock> remove(Predicate<HeldLock> which) {
     var removed = new ArrayList<HeldLock>();
     held.removeIf(lock -> which.test(lock) && removed.add(lock));
+    removed.forEach(lock -> count(lock.key(), -1));
     return removed;
   }
 
@@ -52,11 +78,30 @@ public final class HeldLocks {
     return remove(lock -> lock.step() > step);
   }
 
+  void addContended(LockKey key) {
+    contended.add(key);
+  }
+
+  boolean removeContended(LockKey key) {
+    return !contended.isEmpty() && contended.remove(key);
+  }
+
+  List<LockKey> removeAllContended() {
+    List<LockKey> all = List.copyOf(contended);
+    contended.clear();
+    return all;
+  }
+
   LockTable.@Nullable Wait waitingFor() {
     return wait;
   }
 
   void waitFor(LockTable.@Nullable Wait next) {
     wait = next;
+  }
+
+  private void count(LockKey key, int times) {
+    keyBytes += (long) times * key.value().length();
+    memory.addRegardless((long) times * (OVERHEAD_BYTES + key.value().length()));
   }
 }

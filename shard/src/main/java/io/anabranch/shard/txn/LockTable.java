@@ -36,15 +36,15 @@ public final class LockTable {
     }
   }
 
-  private static final int LOCK_BYTES = 160;
-
   private final Executor later;
+  private final StagedLocks staged;
   private final Map<LockKey, ShardTransaction> holders = new HashMap<>();
   private final Map<LockKey, Deque<ShardTransaction>> queues = new LinkedHashMap<>();
   private long waitCount;
 
   /** Takes where to tell waiters of their grants, and a number far from those of other tables. */
-  LockTable(Executor later, long firstWaitNumber) {
+  LockTable(Executor later, StagedLocks staged, long firstWaitNumber) {
+    this.staged = staged;
     this.later = later;
     this.waitCount = firstWaitNumber;
   }
@@ -59,35 +59,38 @@ public final class LockTable {
 
   /** Takes a lock for a step, or throws {@link Busy}. */
   void acquire(ShardTransaction transaction, LockKey key, int step) {
-    transaction.memory().add(LOCK_BYTES);
-    int before = transaction.locks().size();
-    boolean held = tryAcquire(transaction, key, step);
-    if (transaction.locks().size() == before) {
-      transaction.memory().add(-LOCK_BYTES);
-    }
-    if (!held) {
+    transaction.memory().add(0);
+    if (!tryAcquire(transaction, key, step)) {
       throw new Busy(key);
     }
   }
 
   public boolean tryAcquire(ShardTransaction transaction, LockKey key, int step) {
+    if (staged.holderOtherThan(transaction, key) != null) {
+      return false;
+    }
     ShardTransaction holder = holders.putIfAbsent(key, transaction);
-    if (holder == null) {
+    if (holder == null || (holder == transaction && transaction.locks().removeContended(key))) {
       transaction.locks().add(step, key);
     }
     return holder == null || holder == transaction;
   }
 
   @Nullable ShardTransaction holder(LockKey key) {
-    return holders.get(key);
+    ShardTransaction listed = holders.get(key);
+    return listed != null ? listed : staged.holderOtherThan(null, key);
   }
 
   /** Queues for a lock that is held, or fails with 40P01. */
   public void await(ShardTransaction transaction, LockKey key, Runnable granted) {
-    for (ShardTransaction holder = holders.get(key); holder != null; holder = blockerOf(holder)) {
+    ShardTransaction first = Objects.requireNonNull(holder(key));
+    for (ShardTransaction holder = first; holder != null; holder = blockerOf(holder)) {
       if (holder == transaction) {
         throw deadlock();
       }
+    }
+    if (holders.putIfAbsent(key, first) == null) {
+      first.locks().addContended(key);
     }
     transaction.locks().waitFor(new Wait(key, ++waitCount, granted));
     queues.computeIfAbsent(key, _ -> new ArrayDeque<>(2)).add(transaction);
@@ -108,6 +111,12 @@ public final class LockTable {
             queue.remove(transaction);
             return queue.isEmpty() ? null : queue;
           });
+      ShardTransaction holder = holders.get(wait.key());
+      if (holder != null
+          && !queues.containsKey(wait.key())
+          && holder.locks().removeContended(wait.key())) {
+        holders.remove(wait.key());
+      }
     }
   }
 
@@ -118,6 +127,14 @@ public final class LockTable {
   /** Releases the locks that steps after this one took. */
   void releaseAfter(ShardTransaction transaction, int step) {
     transaction.locks().removeAfter(step).forEach(held -> passOn(held.key()));
+    releaseUnstaged(transaction);
+  }
+
+  /**
+   * Passes on those of a transaction's staged locks that it has let go and that others wait for.
+   */
+  void releaseUnstaged(ShardTransaction transaction) {
+    transaction.locks().removeAllContended().forEach(this::passOn);
   }
 
   /** Releases all but the first {@code kept} locks that the transaction took. */
@@ -143,6 +160,11 @@ public final class LockTable {
     Deque<ShardTransaction> queue = queues.isEmpty() ? null : queues.get(key);
     if (queue == null) {
       holders.remove(key);
+      return;
+    }
+    ShardTransaction holder = Objects.requireNonNull(holders.get(key));
+    if (staged.holds(holder, key)) {
+      holder.locks().addContended(key);
       return;
     }
     ShardTransaction next = queue.element();

@@ -3,8 +3,8 @@ package io.anabranch.shard.txn;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.sql.Reply;
-import io.anabranch.raft.RaftGroup;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.SavedTransaction.HeldLock;
 import io.anabranch.shard.state.ShardCommand;
@@ -23,12 +23,6 @@ import java.util.concurrent.CompletableFuture;
 public final class Saves {
   /** What the log holds of a transaction. The weight is the heap that the transaction took. */
   record Copy(long schemaVersion, int highestLockStep, long weight) {}
-
-  /** More than the encoding of a write or a lock takes beyond its bytes. */
-  private static final int ITEM_BYTES = 48;
-
-  /** The rest of a command is for the schema changes that the transaction missed. */
-  private static final long MAX_BYTES = RaftGroup.MAX_COMMAND_BYTES * 3L / 4;
 
   private final Term term;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
@@ -74,7 +68,7 @@ public final class Saves {
     }
   }
 
-  private void erase(ShardTransaction transaction) {
+  void erase(ShardTransaction transaction) {
     if (transaction.saveState().copy() != null) {
       transaction.saveState().erased();
       lastChange = term.propose(new ShardCommand.Save(transaction.id(), null));
@@ -89,7 +83,7 @@ public final class Saves {
     for (SavedTransaction.Write write : saved.writes()) {
       transaction
           .writes()
-          .put(write.step(), new RowChange(write.table(), write.key(), null, write.row()));
+          .put(write.step(), new RowChange(write.table(), write.key(), null, write.row()), 1);
     }
     transaction.saveState().saved(copyOf(transaction, saved));
   }
@@ -97,12 +91,13 @@ public final class Saves {
   private void saveThrough(ShardTransaction transaction, int step) {
     Database database = term.shard().role().database(transaction.database());
     SqlException doom = transaction.doom();
+    StagedWrites staged = transaction.staging().writes();
+    Long scratch = staged != null && staged.lowestStep() <= step ? staged.scratch() : null;
     List<HeldLock> locks =
         transaction.locks().stream().filter(held -> held.step() <= step).toList();
     if (database == null
-        || (locks.isEmpty() && doom == null)
-        || !transaction.isSavable()
-        || isTooLarge(transaction)) {
+        || (locks.isEmpty() && scratch == null && doom == null)
+        || !transaction.isSavable()) {
       erase(transaction);
       return;
     }
@@ -116,26 +111,18 @@ public final class Saves {
             locks,
             transaction.writes().savedThrough(step),
             transaction.missedSwaps().stream().map(Translation::change).toList(),
-            doom == null ? null : Reply.Failed.of(doom));
+            doom == null ? null : Reply.Failed.of(doom),
+            scratch);
     transaction.saveState().saved(copyOf(transaction, saved));
     lastChange = term.propose(new ShardCommand.Save(transaction.id(), saved));
-  }
-
-  private static boolean isTooLarge(ShardTransaction transaction) {
-    long lockBytes =
-        transaction.locks().stream()
-            .mapToLong(held -> ITEM_BYTES + held.key().value().length())
-            .sum();
-    return lockBytes
-            + transaction.writes().bytes()
-            + (long) ITEM_BYTES * transaction.writes().versions()
-        > MAX_BYTES;
   }
 
   private static Copy copyOf(ShardTransaction transaction, SavedTransaction saved) {
     return new Copy(
         saved.schemaVersion(),
-        saved.locks().stream().mapToInt(HeldLock::step).max().orElse(0),
+        saved.scratch() != null
+            ? saved.step()
+            : saved.locks().stream().mapToInt(HeldLock::step).max().orElse(0),
         transaction.memory().used());
   }
 

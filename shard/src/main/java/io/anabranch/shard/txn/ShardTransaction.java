@@ -6,6 +6,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.Translation;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ public final class ShardTransaction {
   private final Lineage lineage;
   private final MemoryAccount memory = new MemoryAccount();
   private final WriteSet writes = new WriteSet(memory);
-  private final HeldLocks locks = new HeldLocks();
+  private final HeldLocks locks = new HeldLocks(memory);
+  private final Staging staging = new Staging();
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
   private final Set<TableId> tables = new LinkedHashSet<>();
@@ -108,6 +110,20 @@ public final class ShardTransaction {
 
   public HeldLocks locks() {
     return locks;
+  }
+
+  public Staging staging() {
+    return staging;
+  }
+
+  /** Returns whether it holds any lock, in memory or staged. */
+  public boolean holdsLocks() {
+    return !locks.isEmpty() || staging.writes() != null;
+  }
+
+  public boolean hasWrites() {
+    StagedWrites staged = staging.writes();
+    return !writes.isEmpty() || (staged != null && staged.hasWrites());
   }
 
   public Answers answers() {
@@ -183,6 +199,10 @@ public final class ShardTransaction {
 
   @Nullable Running statement() {
     return statement;
+  }
+
+  public boolean isRunningStatement() {
+    return statement != null;
   }
 
   public void statementStarted(Running running) {
@@ -296,6 +316,6 @@ public final class ShardTransaction {
   boolean isSavable() {
     return !autocommit
         && (stage == Stage.OPEN || stage == Stage.COMMITTING)
-        && (doom != null || (translating == null && !locks.isEmpty()));
+        && (doom != null || (translating == null && holdsLocks()));
   }
 }

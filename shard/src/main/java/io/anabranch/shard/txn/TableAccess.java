@@ -8,6 +8,10 @@ import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.query.Violations;
 import io.anabranch.shard.role.TableReader;
+import io.anabranch.shard.staging.RowVersion;
+import io.anabranch.shard.staging.StagedRows;
+import io.anabranch.shard.staging.StagedTable;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.Term;
 import java.util.ArrayList;
@@ -27,6 +31,8 @@ public final class TableAccess {
   private final TableId table;
   private final Term term;
   private final CommittedRows committed;
+  private final int trees;
+  private @Nullable StagedRows staged;
 
   public TableAccess(
       Transactions transactions,
@@ -41,11 +47,19 @@ public final class TableAccess {
     this.table = rules.table().id();
     this.term = term;
     this.committed = new CommittedRows(reader());
+    this.trees = term.database(transaction.database()).treesWritten(table);
+    this.staged = stagedRows();
   }
 
   /** Starts a new task: since the last one, a branch may have moved the table to other trees. */
   public void refresh() {
     committed.readFrom(reader(), term.shard().store().appliedIndex());
+    staged = stagedRows();
+  }
+
+  private @Nullable StagedRows stagedRows() {
+    StagedWrites writes = transaction.staging().writes();
+    return writes == null ? null : new StagedRows(writes, term.shard().store());
   }
 
   public void expectManyNewKeys() {
@@ -66,6 +80,10 @@ public final class TableAccess {
     if (own != null) {
       return own.change().after();
     }
+    RowVersion earlier = staged == null ? null : staged.write(table, key);
+    if (earlier != null) {
+      return earlier.after();
+    }
     RowChange unapplied =
         transactions.unapplied().find(LockKey.row(transaction.database(), table, key));
     if (unapplied != null) {
@@ -77,7 +95,11 @@ public final class TableAccess {
 
   public boolean writtenInThisStep(Bytes key) {
     WriteSet.Write own = transaction.writes().find(table, key);
-    return own != null && own.step() == step;
+    if (own != null) {
+      return own.step() == step;
+    }
+    RowVersion earlier = staged == null ? null : staged.write(table, key);
+    return earlier != null && earlier.origin().step() == step;
   }
 
   public void lockRow(Bytes key) {
@@ -98,7 +120,11 @@ public final class TableAccess {
   /** Returns the key of a row that has the value. Only its lock makes the absence of one last. */
   public @Nullable Bytes holderOf(UniqueValue value) {
     var candidates = new ArrayList<>(transaction.writes().takersOf(value));
-    try (RowCursor entries = committed.table().scanIndex(value.index(), value.entries(), false)) {
+    TableReader rows =
+        staged == null
+            ? committed.table()
+            : new StagedTable(committed.table(), table, staged, () -> rules);
+    try (RowCursor entries = rows.scanIndex(value.index(), value.entries(), false)) {
       while (entries.next()) {
         candidates.add(rules.key(entries.value()));
       }
@@ -133,7 +159,7 @@ public final class TableAccess {
   /** Replaces, makes or deletes a locked row. */
   public void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     claimUniqueValues(key, before, after);
-    transaction.writes().put(step, new RowChange(table, key, before, after));
+    transaction.writes().put(step, new RowChange(table, key, before, after), trees);
   }
 
   private void requireFree(Bytes key, Bytes row) {

@@ -1,5 +1,7 @@
 package io.anabranch.shard.txn;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
@@ -9,6 +11,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
@@ -19,9 +22,11 @@ import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SavedTransaction;
+import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
@@ -47,6 +52,8 @@ public final class Transactions {
   private final Term term;
   private final LockTable locks;
   private final Saves saves;
+  private final StagedLocks stagedLocks;
+  private final Stager stager;
   private final UnappliedRows unapplied = new UnappliedRows();
   private final Compiler compiler = new Compiler();
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
@@ -54,11 +61,15 @@ public final class Transactions {
   private final Refusals refusals = new Refusals();
   private final Finished finished;
   private final CrossedSwaps crossedSwaps;
+  private Runnable onLargeCommitEnded = () -> {};
   private long lastToken;
 
   public Transactions(Term term) {
     this.term = term;
-    this.locks = new LockTable(term::later, term.shard().scheduler().random().nextLong());
+    this.stagedLocks = new StagedLocks(term.shard()::store);
+    this.locks =
+        new LockTable(term::later, stagedLocks, term.shard().scheduler().random().nextLong());
+    this.stager = new Stager(term, locks, stagedLocks, compiler);
     this.saves = new Saves(term);
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
@@ -71,9 +82,11 @@ public final class Transactions {
           transaction.logged();
           transaction.answers().answerPrepareWith(CompletableFuture.completedFuture(Done.DONE));
           prepared.add(transaction);
+          stagedLocks.update(transaction, record.staged());
           restore(transaction, record);
         });
     new TreeMap<>(term.state().saved().all()).forEach(this::takeUp);
+    new TreeMap<>(term.state().staged().all()).forEach(this::takeUpStaged);
   }
 
   public static SqlException lost() {
@@ -110,6 +123,33 @@ public final class Transactions {
 
   public CrossedSwaps crossedSwaps() {
     return crossedSwaps;
+  }
+
+  public Stager stager() {
+    return stager;
+  }
+
+  /**
+   * Returns whether a large transaction is prepared or draining, which puts off an arming or a cut.
+   * If so, the next ones leave a moment for that.
+   */
+  public boolean putOffByLargeCommit(DatabaseId database) {
+    boolean putOff = stagedLocks.anyLogged(database);
+    if (putOff) {
+      stager.drains().leaveGap();
+    }
+    return putOff;
+  }
+
+  /** Sets what runs, in a task of its own, once a large transaction is drained or undone. */
+  public void onLargeCommitEnded(Runnable listener) {
+    onLargeCommitEnded = listener;
+  }
+
+  /** Returns what must end before a transaction's writes can be used, or null if nothing must. */
+  public @Nullable CompletableFuture<Void> unsettled(ShardTransaction transaction) {
+    CompletableFuture<Void> moving = transaction.staging().moving();
+    return moving != null ? moving : Retranslation.ifNeeded(term, this, transaction);
   }
 
   public Compiler compiler() {
@@ -180,9 +220,10 @@ public final class Transactions {
     locks.stopWaiting(transaction);
     if (step < transaction.step()) {
       transaction.writes().undoAfter(step);
-      locks.releaseAfter(transaction, step);
       transaction.lineage().undoneAfter(step);
       saves.undoneAfter(transaction, step);
+      stager.undoAfter(transaction, step);
+      locks.releaseAfter(transaction, step);
     }
   }
 
@@ -231,7 +272,10 @@ public final class Transactions {
     transaction.markEnded();
     all.remove(transaction.id());
     prepared.remove(transaction);
-    if (transaction.statement() != null || transaction.translating() != null) {
+    StagedWrites logged = term.state().staged().get(transaction.id());
+    if (transaction.staging().writes() != null && logged != null && logged.committed()) {
+      drain(transaction);
+    } else if (transaction.statement() != null || transaction.translating() != null) {
       doom(transaction, lost());
     } else {
       free(transaction);
@@ -246,8 +290,15 @@ public final class Transactions {
   public CompletableFuture<Void> preparedWrites(Statement statement, Operation.Source source) {
     return endsOfPrepared(transaction ->
         transaction.database().equals(statement.database())
-            && OwnRows.meets(
-                transaction.writes().of(source.table()), source, statement.arguments()));
+            && mayMeet(transaction, source, statement.arguments()));
+  }
+
+  private static boolean mayMeet(
+      ShardTransaction transaction, Operation.Source source, Arguments arguments) {
+    StagedWrites staged = transaction.staging().writes();
+    return staged != null
+        ? staged.mayMeet(source, arguments)
+        : OwnRows.meets(transaction.writes().of(source.table()), source, arguments);
   }
 
   /** Completes once the transactions that are now prepared in a database have ended. */
@@ -324,7 +375,7 @@ public final class Transactions {
       doom(
           transaction,
           overtaken("The schema changed twice while its writes were being translated."));
-    } else if (transaction.locks().isEmpty()) {
+    } else if (!transaction.holdsLocks()) {
       transaction.forgetTables();
     } else if (!transaction.tables().stream().allMatch(translation::keepsKeys)) {
       doom(transaction, overtaken("A table that it uses was dropped, or its primary key changed."));
@@ -339,6 +390,14 @@ public final class Transactions {
     ShardTransaction transaction = add(id, saved.database(), false);
     try {
       saves.restore(transaction, saved, locks);
+      if (saved.scratch() != null) {
+        StagedWrites staged = term.state().staged().get(id);
+        if (staged == null || staged.scratch() != saved.scratch()) {
+          throw lost();
+        }
+        stagedLocks.update(transaction, staged);
+        stager.undoAfter(transaction, saved.step());
+      }
       Schema schema = term.database(saved.database()).schema();
       SwitchPlan swap = term.state().switchOf(saved.database()).history().plan();
       if (swap != null
@@ -351,6 +410,32 @@ public final class Transactions {
     } catch (LockTable.Busy | SqlException e) {
       end(transaction);
     }
+  }
+
+  /** Goes on with a drain, and drops what no prepared or saved transaction has claimed. */
+  private void takeUpStaged(TransactionId id, StagedWrites staged) {
+    ShardTransaction owner = all.get(id);
+    if (staged.committed()) {
+      var transaction = new ShardTransaction(id, staged.database(), ++lastToken, false);
+      transaction.markEnded();
+      stagedLocks.update(transaction, staged);
+      drain(transaction);
+    } else if (owner == null || owner.staging().writes() == null) {
+      term.propose(new ShardCommand.Stage(id, null, List.of()));
+    }
+  }
+
+  /** A large transaction that has committed keeps its locks until its rows are in their tables. */
+  private void drain(ShardTransaction transaction) {
+    stager
+        .drains()
+        .start(
+            transaction.id(),
+            () -> {
+              stagedLocks.update(transaction, null);
+              free(transaction);
+              term.later(onLargeCommitEnded);
+            });
   }
 
   /** Gives a prepared transaction the writes and locks of its record. */
@@ -371,11 +456,12 @@ public final class Transactions {
       transaction.use(change.table());
       seize(transaction, LockKey.row(record.database(), change.table(), change.key()));
       TableRules rules = compiler.rules(record.database(), database.schema(), change.table());
-      List<UniqueValue> had = rules.uniqueValues(change.before());
-      for (UniqueValue value : rules.uniqueValues(change.after())) {
-        if (!had.contains(value)) {
-          seize(transaction, LockKey.unique(record.database(), value.index(), value.value()));
-        }
+      // A value that it gives up is locked too, or an insert would fail where it should wait.
+      for (UniqueValue value :
+          Sets.symmetricDifference(
+              ImmutableSet.copyOf(rules.uniqueValues(change.before())),
+              ImmutableSet.copyOf(rules.uniqueValues(change.after())))) {
+        seize(transaction, LockKey.unique(record.database(), value.index(), value.value()));
       }
     }
   }
@@ -384,7 +470,7 @@ public final class Transactions {
   private void seize(ShardTransaction transaction, LockKey key) {
     while (!locks.tryAcquire(transaction, key, 0)) {
       ShardTransaction holder = Objects.requireNonNull(locks.holder(key));
-      if (holder.stage() == Stage.LOGGED) {
+      if (holder.stage().compareTo(Stage.LOGGED) >= 0) {
         return;
       }
       doom(
@@ -395,7 +481,12 @@ public final class Transactions {
 
   private void free(ShardTransaction transaction) {
     locks.stopWaiting(transaction);
+    if (transaction.staging().writes() != null) {
+      stager.discard(transaction);
+      term.later(onLargeCommitEnded);
+    }
     locks.releaseLatest(transaction, 0);
+    locks.releaseUnstaged(transaction);
     transaction.writes().clear();
     transaction.forgetTables();
     transaction.memory().close();

@@ -3,13 +3,12 @@ package io.anabranch.shard.txn;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.anabranch.base.Bytes;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.state.SavedTransaction;
+import io.anabranch.shard.term.StagingLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,9 +19,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction's uncommitted writes, with every version that a savepoint may bring back. */
+/**
+ * The uncommitted writes that a transaction has in memory, with every version that a savepoint may
+ * bring back. {@link Stager} keeps them few.
+ */
 public final class WriteSet {
-  static final long MAX_BYTES = 64 << 20;
 
   /** The heap that a write takes beyond its bytes, and the copies of those that a commit makes. */
   private static final int OVERHEAD_BYTES = 320;
@@ -30,7 +31,7 @@ public final class WriteSet {
   private static final int COPIES = 3;
 
   /** One version of a row. The before image is the committed row, not the previous version. */
-  public record Write(int step, RowChange change, @Nullable Write previous) {}
+  public record Write(int step, RowChange change, int cost, @Nullable Write previous) {}
 
   private final Map<TableId, TableWrites> latest = new LinkedHashMap<>();
   private final List<Write> journal = new ArrayList<>();
@@ -38,6 +39,8 @@ public final class WriteSet {
   private final MemoryAccount memory;
   private @Nullable ListMultimap<UniqueValue, Bytes> takers;
   private long bytes;
+  private long cost;
+  private int highestStep;
 
   WriteSet(MemoryAccount memory) {
     this.memory = memory;
@@ -61,13 +64,18 @@ public final class WriteSet {
     return !journal.isEmpty() && journal.getLast().step() == step;
   }
 
-  int versions() {
-    return journal.size();
+  List<Write> inOrderMade() {
+    return Collections.unmodifiableList(journal);
+  }
+
+  /** Returns the cost of applying them, in the units of {@link StagingLimits}. */
+  long cost() {
+    return cost;
   }
 
   List<SavedTransaction.Write> savedThrough(int step) {
     return journal.stream()
-        .takeWhile(write -> write.step() <= step)
+        .filter(write -> write.step() <= step)
         .map(write ->
             new SavedTransaction.Write(
                 write.step(), write.change().table(), write.change().key(), write.change().after()))
@@ -78,36 +86,35 @@ public final class WriteSet {
     return bytes;
   }
 
-  /** Adds a version, whose before image is the row as the transaction saw it. */
-  void put(int step, RowChange change) {
-    long size = sizeOf(change.key(), change.after());
-    if (bytes + size > MAX_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a transaction may write at most " + (MAX_BYTES >> 20) + " MB on one shard",
-          null,
-          "Split the work into several transactions.");
-    }
+  /**
+   * Adds a version, whose before image is the row as the transaction saw it.
+   *
+   * @param trees how many trees its commit will write
+   */
+  void put(int step, RowChange written, int trees) {
+    Write previous = find(written.table(), written.key());
+    RowChange change =
+        previous == null
+            ? written
+            : new RowChange(
+                written.table(), written.key(), previous.change().before(), written.after());
     memory.add(heapOf(change));
-    bytes += size;
-    Write previous = find(change.table(), change.key());
     add(
         new Write(
-            step,
-            previous == null
-                ? change
-                : new RowChange(
-                    change.table(), change.key(), previous.change().before(), change.after()),
-            previous));
+            step, change, trees + (int) (sizeOf(change) / StagingLimits.BYTES_PER_UNIT), previous));
   }
 
   /** Adds a write that is already logged, and so cannot be refused. */
   void restore(RowChange change) {
-    add(new Write(0, change, null));
+    memory.addRegardless(heapOf(change));
+    add(new Write(0, change, 0, null));
   }
 
   private void add(Write write) {
     journal.add(write);
+    bytes += sizeOf(write.change());
+    cost += write.cost();
+    highestStep = Math.max(highestStep, write.step());
     latest.computeIfAbsent(write.change().table(), _ -> new TableWrites()).put(write);
   }
 
@@ -123,16 +130,26 @@ public final class WriteSet {
     return takers == null ? List.of() : takers.get(value);
   }
 
+  /**
+   * A translation makes writes again in the order of their keys, so any write may be of any step.
+   */
   void undoAfter(int step) {
-    while (!untranslated.isEmpty() && untranslated.getLast().step() > step) {
-      uncount(untranslated.removeLast().change());
+    if (highestStep <= step) {
+      return;
     }
-    while (!journal.isEmpty() && journal.getLast().step() > step) {
-      Write undone = journal.removeLast();
-      RowChange change = undone.change();
-      of(change.table()).compute(change.key(), (_, _) -> undone.previous());
-      uncount(change);
+    highestStep = step;
+    for (Write write : journal.reversed()) {
+      if (write.step() > step) {
+        of(write.change().table()).compute(write.change().key(), (_, _) -> write.previous());
+        cost -= write.cost();
+        uncount(write.change());
+      }
     }
+    untranslated.stream()
+        .filter(write -> write.step() > step)
+        .forEach(write -> uncount(write.change()));
+    journal.removeIf(write -> write.step() > step);
+    untranslated.removeIf(write -> write.step() > step);
   }
 
   /** Returns the net change of each row. */
@@ -162,28 +179,39 @@ public final class WriteSet {
     return next;
   }
 
-  void clear() {
-    untranslated.clear();
+  /** Forgets the writes that are now staged, which are all but those that await translation. */
+  void clearMoved() {
+    journal.forEach(write -> uncount(write.change()));
     clearTranslated();
-    bytes = 0;
+  }
+
+  void clear() {
+    untranslated.forEach(write -> uncount(write.change()));
+    untranslated.clear();
+    clearMoved();
   }
 
   private void clearTranslated() {
     journal.clear();
     latest.clear();
     takers = null;
+    cost = 0;
   }
 
   private void uncount(RowChange change) {
-    bytes -= sizeOf(change.key(), change.after());
+    bytes -= sizeOf(change);
     memory.add(-heapOf(change));
   }
 
   private static long heapOf(RowChange change) {
-    return OVERHEAD_BYTES + COPIES * sizeOf(change.key(), change.after());
+    return OVERHEAD_BYTES + COPIES * sizeOf(change);
   }
 
-  private static long sizeOf(Bytes key, @Nullable Bytes row) {
-    return key.length() + (row == null ? 0L : row.length());
+  private static long sizeOf(RowChange change) {
+    return change.key().length() + lengthOf(change.before()) + lengthOf(change.after());
+  }
+
+  private static long lengthOf(@Nullable Bytes row) {
+    return row == null ? 0 : row.length();
   }
 }

@@ -103,7 +103,9 @@ class ApplierTest {
 
   @Test
   void aPreparedTransactionCommitsOnceHoweverOftenItIsConcluded() {
-    apply(new ShardCommand.Prepare(id(1), new Prepared(DATABASE, 1, oneChange(), List.of(), null)));
+    apply(
+        new ShardCommand.Prepare(
+            id(1), new Prepared(DATABASE, 1, oneChange(), List.of(), null, null)));
     apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
     apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
 

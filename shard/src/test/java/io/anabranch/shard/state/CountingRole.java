@@ -79,6 +79,16 @@ final class CountingRole implements ShardRole, Database {
   }
 
   @Override
+  public int treesWritten(TableId table) {
+    return 1;
+  }
+
+  @Override
+  public long mostTransactionBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean switchPlanned() {
     return true;
   }

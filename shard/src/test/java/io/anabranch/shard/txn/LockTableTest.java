@@ -13,7 +13,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LockTableTest {
-  private final LockTable locks = new LockTable(Runnable::run, 0);
+  private final LockTable locks =
+      new LockTable(
+          Runnable::run,
+          new StagedLocks(() -> {
+            throw new AssertionError("nothing is staged");
+          }),
+          0);
   private final List<String> grants = new ArrayList<>();
   private final ShardTransaction a = transaction(1);
   private final ShardTransaction b = transaction(2);

@@ -1,7 +1,6 @@
 package io.anabranch.shard.txn;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
@@ -21,20 +20,20 @@ class WriteSetTest {
 
   @Test
   void aRowsChangeRunsFromItsCommittedValueToItsLast() {
-    writes.put(1, change("k", "committed", "first"));
-    writes.put(2, change("k", "first", "second"));
-    writes.put(2, change("new", null, "brief"));
-    writes.put(3, change("new", "brief", null));
+    writes.put(1, change("k", "committed", "first"), 1);
+    writes.put(2, change("k", "first", "second"), 1);
+    writes.put(2, change("new", null, "brief"), 1);
+    writes.put(3, change("new", "brief", null), 1);
 
     assertThat(writes.changes()).containsExactly(change("k", "committed", "second"));
   }
 
   @Test
   void undoingBringsBackEarlierVersionsAndTheirMemory() {
-    writes.put(1, change("k", null, "first"));
+    writes.put(1, change("k", null, "first"), 1);
     long used = memory.used();
-    writes.put(2, change("k", "first", null));
-    writes.put(3, change("other", null, "row"));
+    writes.put(2, change("k", "first", null), 1);
+    writes.put(3, change("other", null, "row"), 1);
     writes.undoAfter(1);
 
     assertThat(writes.changes()).containsExactly(change("k", null, "first"));
@@ -43,8 +42,8 @@ class WriteSetTest {
 
   @Test
   void whatIsUndoneDuringATranslationIsNotTranslated() {
-    writes.put(1, change("kept", null, "row"));
-    writes.put(2, change("undone", null, "row"));
+    writes.put(1, change("kept", null, "row"), 1);
+    writes.put(2, change("undone", null, "row"), 1);
     writes.startTranslating();
     writes.undoAfter(1);
 
@@ -54,16 +53,19 @@ class WriteSetTest {
   }
 
   @Test
-  void theWriteThatPassesTheLimitIsRefused() {
-    Bytes megabyte = Bytes.wrap(new byte[1 << 20]);
-    for (int i = 0; i < 63; i++) {
-      writes.put(1, new RowChange(new TableId(1), Bytes.utf8("" + i), null, megabyte));
-    }
+  void aWriteCostsItsTreesAndBothItsImages() {
+    writes.put(1, change("k", "x".repeat(5120), null), 13);
+    assertThat(writes.cost()).isEqualTo(13 + 10);
+    assertThat(memory.used()).isGreaterThan(5120);
+  }
 
-    assertThatThrownBy(
-            () -> writes.put(1, new RowChange(new TableId(1), Bytes.utf8("last"), null, megabyte)))
-        .hasMessageContaining("at most 64 MB");
-    assertThat(writes.changes().size()).isEqualTo(63);
+  @Test
+  void writesThatATranslationMadeOutOfOrderAreUndoneByTheirSteps() {
+    writes.put(3, change("a", null, "late"), 1);
+    writes.put(1, change("b", null, "early"), 1);
+    writes.undoAfter(2);
+    assertThat(writes.changes()).containsExactly(change("b", null, "early"));
+    assertThat(writes.cost()).isEqualTo(1);
   }
 
   private static RowChange change(String key, String before, String after) {

@@ -20,8 +20,10 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
@@ -87,6 +89,9 @@ final class Cluster implements AutoCloseable {
     machines.add(new Machine(world, network, id, kind, program));
   }
 
+  /** So that a transaction of a dozen rows is staged and drained like one of millions. */
+  private static final StagingLimits TINY_COMMITS = new StagingLimits(24, 8);
+
   private void startShards(Machine machine, SimulatedProcess process, Transport transport) {
     boolean production = machine.kind == NodeKind.PRODUCTION_SHARD;
     var replicas = production ? topology.production() : topology.branch();
@@ -101,7 +106,9 @@ final class Cluster implements AutoCloseable {
                 shard,
                 machine.kind,
                 replicas,
-                replicas.get(shard).getFirst());
+                replicas.get(shard).getFirst(),
+                RaftTuning.DEFAULT,
+                TINY_COMMITS);
         servers.add(
             ShardServer.start(
                 config,

@@ -28,6 +28,7 @@ import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import io.anabranch.store.Storage;
@@ -168,7 +169,8 @@ final class Shards implements AutoCloseable {
             NodeKind.PRODUCTION_SHARD,
             replicas,
             null,
-            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20));
+            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20),
+            StagingLimits.DEFAULT);
     servers.put(
         node,
         ShardServer.start(

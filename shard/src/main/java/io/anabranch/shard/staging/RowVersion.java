@@ -1,0 +1,29 @@
+package io.anabranch.shard.staging;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a scratch holds under a key: a lock, and perhaps a write.
+ *
+ * @param before the committed row, whatever the transaction wrote in between
+ * @param previous the version that counts if this one is undone
+ */
+public record RowVersion(
+    Origin origin,
+    boolean written,
+    @Nullable Bytes after,
+    @Nullable Bytes before,
+    @Nullable Origin previous) {
+  /** The step that made a version, and the piece that brought it to the scratch. */
+  public record Origin(int step, int piece) {}
+
+  Bytes encode() {
+    return Wire.encode(RowVersion.class, this);
+  }
+
+  static RowVersion decode(Bytes stored) {
+    return Wire.decode(RowVersion.class, stored);
+  }
+}

@@ -1,0 +1,148 @@
+package io.anabranch.shard.staging;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.store.ScratchReader;
+import io.anabranch.store.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a transaction's scratch, for as long as the store's reader lasts. It is for one thread. */
+public final class StagedRows {
+  /** One row of a pass over all tables, with the versions that count, oldest first. */
+  public record History(TableId table, Bytes key, List<RowVersion> versions) {}
+
+  /** Some rows, and the stored key from which to go on, or null after the last. */
+  public record Slice(List<History> rows, @Nullable Bytes next) {}
+
+  private final StagedWrites staged;
+  private final @Nullable ScratchReader scratch;
+
+  public StagedRows(StagedWrites staged, StoreReader store) {
+    this.staged = staged;
+    this.scratch = store.scratch(staged.scratch());
+  }
+
+  /** Returns whether the transaction holds the key's lock. */
+  public boolean locks(Section section, Bytes key) {
+    return latest(section, key) != null;
+  }
+
+  /** Returns the transaction's write of a row, or null if it has made none. */
+  public @Nullable RowVersion write(TableId table, Bytes key) {
+    RowVersion latest = latest(Section.rows(table), key);
+    return latest != null && staged.isWrite(latest) ? latest : null;
+  }
+
+  /** Returns the newest version that is not undone. */
+  @Nullable RowVersion latest(Section section, Bytes key) {
+    Bytes stored =
+        scratch != null && staged.mayHold(section, key) ? scratch.get(section.stored(key)) : null;
+    return stored == null ? null : skipUndone(section, key, RowVersion.decode(stored));
+  }
+
+  /** Returns the write that a value of {@link #scan} stands for, if one counts. */
+  @Nullable RowVersion write(TableId table, Bytes key, Bytes stored) {
+    RowVersion latest = skipUndone(Section.rows(table), key, RowVersion.decode(stored));
+    return latest != null && staged.isWrite(latest) ? latest : null;
+  }
+
+  /** Returns a section's keys in a range, with their stored values, or null if it has none. */
+  @Nullable RowCursor scan(Section section, KeyRange range, boolean reverse) {
+    if (scratch == null || !staged.mayMeet(section, range)) {
+      return null;
+    }
+    RowCursor stored = scratch.scan(section.stored(range), reverse);
+    return new RowCursor() {
+      private Bytes key = Bytes.EMPTY;
+
+      @Override
+      public boolean next() {
+        boolean more = stored.next();
+        key = more ? Section.keyOf(stored.key()) : Bytes.EMPTY;
+        return more;
+      }
+
+      @Override
+      public Bytes key() {
+        return key;
+      }
+
+      @Override
+      public Bytes value() {
+        return stored.value();
+      }
+
+      @Override
+      public void close() {
+        stored.close();
+      }
+    };
+  }
+
+  /**
+   * Returns the written rows from a stored key on, which is empty at first. It looks at no more
+   * than so many rows and about so many bytes.
+   *
+   * @param withEarlier whether to give each row's earlier versions too
+   */
+  public Slice slice(Bytes from, int mostRows, long mostBytes, boolean withEarlier) {
+    var rows = new ArrayList<History>();
+    if (scratch == null) {
+      return new Slice(rows, null);
+    }
+    KeyRange all = Section.allRows();
+    long bytes = 0;
+    try (RowCursor cursor =
+        scratch.scan(from.length() == 0 ? all : new KeyRange(from, all.to()), false)) {
+      for (int seen = 0; cursor.next(); seen++) {
+        Bytes storedKey = cursor.key();
+        if (seen == mostRows || bytes >= mostBytes) {
+          return new Slice(rows, storedKey);
+        }
+        Bytes stored = cursor.value();
+        bytes += storedKey.length() + stored.length();
+        TableId table = Section.tableOf(storedKey);
+        Bytes key = Section.keyOf(storedKey);
+        RowVersion latest = write(table, key, stored);
+        if (latest != null) {
+          rows.add(
+              new History(table, key, withEarlier ? upTo(table, key, latest) : List.of(latest)));
+        }
+      }
+    }
+    return new Slice(rows, null);
+  }
+
+  private List<RowVersion> upTo(TableId table, Bytes key, RowVersion latest) {
+    var versions = new ArrayList<RowVersion>();
+    for (RowVersion version = latest;
+        version != null && staged.isWrite(version);
+        version =
+            skipUndone(Section.rows(table), key, previous(Section.rows(table), key, version))) {
+      versions.add(version);
+    }
+    return versions.reversed();
+  }
+
+  private @Nullable RowVersion skipUndone(Section section, Bytes key, @Nullable RowVersion newest) {
+    RowVersion version = newest;
+    while (version != null && staged.isUndone(version.origin())) {
+      version = previous(section, key, version);
+    }
+    return version;
+  }
+
+  private @Nullable RowVersion previous(Section section, Bytes key, RowVersion version) {
+    RowVersion.Origin origin = version.previous();
+    return origin == null || scratch == null
+        ? null
+        : RowVersion.decode(
+            Objects.requireNonNull(
+                scratch.get(section.earlier(key, origin)), "an earlier version is missing"));
+  }
+}

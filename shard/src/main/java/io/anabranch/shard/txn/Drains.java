@@ -1,0 +1,121 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedWrites;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.StagingLimits;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the rows of large transactions that have committed into their tables, a slice at a time.
+ *
+ * <p>While any is draining, the shard cannot arm, cuts are void and branches stand still. So a
+ * spell of drains must end: once its first is over, no more is staged until the others are too.
+ */
+public final class Drains {
+  /**
+   * Long enough for the catalog to arm or cut, and within the limit for which it may hold writes.
+   */
+  private static final Duration GAP = Duration.ofMillis(250);
+
+  private final Term term;
+  private final BulkLane lane;
+  private final Map<TransactionId, CompletableFuture<Void>> draining = new LinkedHashMap<>();
+  private @Nullable TransactionId firstOfSpell;
+  private @Nullable CompletableFuture<Void> pause;
+  private boolean gapWanted;
+
+  Drains(Term term, BulkLane lane) {
+    this.term = term;
+    this.lane = lane;
+  }
+
+  /** Drains a committed transaction, and then runs what frees its locks. */
+  void start(TransactionId id, Runnable drained) {
+    if (draining.isEmpty()) {
+      firstOfSpell = id;
+    }
+    var done = new CompletableFuture<Void>();
+    draining.put(id, done);
+    drain(
+        id,
+        () -> {
+          drained.run();
+          ended(id);
+          done.complete(null);
+        });
+  }
+
+  public boolean includes(TransactionId id) {
+    return draining.containsKey(id);
+  }
+
+  /** Waits for the end of a transaction's drain, and returns whether that came in time. */
+  public CompletableFuture<Boolean> awaitAtMost(TransactionId id, Duration limit) {
+    CompletableFuture<Void> drained = draining.get(id);
+    return drained == null
+        ? CompletableFuture.completedFuture(true)
+        : drained.applyToEither(term.after(limit), _ -> drained.isDone());
+  }
+
+  /** Returns what a statement must wait for before it stages more, or null. */
+  @Nullable CompletableFuture<Void> pause() {
+    return pause;
+  }
+
+  /** Asks for a moment without large commits after those that are draining. */
+  public void leaveGap() {
+    gapWanted |= !draining.isEmpty();
+  }
+
+  private void drain(TransactionId id, Runnable drained) {
+    StagedWrites staged = term.state().staged().get(id);
+    if (staged == null) {
+      drained.run();
+      return;
+    }
+    lane.run(() ->
+            term.propose(slice(id, staged)).thenRun(() -> Failpoints.reach("commit.draining")))
+        .thenRun(() -> term.later(() -> drain(id, drained)));
+  }
+
+  private ShardCommand slice(TransactionId id, StagedWrites staged) {
+    Database database = term.shard().role().database(staged.database());
+    int trees =
+        database == null
+            ? 1
+            : staged.tables().stream().mapToInt(database::treesWritten).max().orElse(1);
+    int cost = term.shard().stagingLimits().sliceCost();
+    return new ShardCommand.Drain(
+        id,
+        Math.max(1, cost / trees),
+        (long) cost * StagingLimits.BYTES_PER_UNIT,
+        term.epochMillis());
+  }
+
+  private void ended(TransactionId id) {
+    draining.remove(id);
+    if (pause == null && (draining.isEmpty() ? gapWanted : id.equals(firstOfSpell))) {
+      pause = new CompletableFuture<>();
+    }
+    CompletableFuture<Void> ending = pause;
+    if (draining.isEmpty() && ending != null) {
+      term.schedule(
+          gapWanted ? GAP : Duration.ZERO,
+          () -> {
+            if (pause == ending) {
+              pause = null;
+            }
+            ending.complete(null);
+          });
+      gapWanted = false;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.staging.Piece;
+import io.anabranch.shard.staging.StagedWrites;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.DiskRoom;
+import io.anabranch.shard.term.StagingLimits;
+import io.anabranch.shard.term.Term;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps every transaction small in memory, and so every log entry too: whatever passes the limit is
+ * moved through the log into a scratch of the store. It stays in memory until its piece is applied.
+ */
+public final class Stager {
+  /** Each lock that anybody takes is looked for in each of these. */
+  private static final int MAX_STAGED_TRANSACTIONS = 256;
+
+  private static final int MAX_ROLLBACKS = 10_000;
+  private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
+
+  private final Term term;
+  private final LockTable locks;
+  private final StagedLocks stagedLocks;
+  private final Compiler compiler;
+  private final BulkLane lane;
+  private final Drains drains;
+  private long scratches;
+
+  Stager(Term term, LockTable locks, StagedLocks stagedLocks, Compiler compiler) {
+    this.term = term;
+    this.locks = locks;
+    this.stagedLocks = stagedLocks;
+    this.compiler = compiler;
+    this.lane = new BulkLane(term::later);
+    this.drains = new Drains(term, lane);
+  }
+
+  public Drains drains() {
+    return drains;
+  }
+
+  /** Between two rows, starts a move if one is due. It fails if the transaction passes a limit. */
+  public @Nullable CompletableFuture<Void> moveIfDue(ShardTransaction transaction) {
+    StagingLimits limits = term.shard().stagingLimits();
+    long most = transaction.staging().writes() == null ? limits.commitCost() : limits.sliceCost();
+    return transaction.writes().cost() < most && transaction.locks().cost() < most
+        ? null
+        : move(transaction, Objects.requireNonNullElse(drains.pause(), NOTHING));
+  }
+
+  /** Before a commit, moves what a large transaction still has in memory, if anything. */
+  public @Nullable CompletableFuture<Void> moveRest(ShardTransaction transaction) {
+    return transaction.staging().writes() == null || isAllStaged(transaction)
+        ? null
+        : move(transaction, NOTHING);
+  }
+
+  /** Undoes the steps after one. Any copy of the transaction must have been saved again first. */
+  void undoAfter(ShardTransaction transaction, int step) {
+    StagedWrites staged = transaction.staging().writes();
+    if (staged != null && step < staged.highestStep()) {
+      log(transaction, step < staged.lowestStep() ? null : staged.undoneAfter(step), List.of());
+    }
+  }
+
+  /** Makes the staged writes count only as locks, since they are about to be made again. */
+  void setAside(ShardTransaction transaction, StagedWrites staged) {
+    log(transaction, staged.withWritesSetAside(), List.of());
+  }
+
+  void discard(ShardTransaction transaction) {
+    if (transaction.staging().writes() != null) {
+      log(transaction, null, List.of());
+    }
+  }
+
+  private CompletableFuture<Void> move(
+      ShardTransaction transaction, CompletableFuture<Void> start) {
+    var over = new CompletableFuture<Void>();
+    transaction.staging().moving(over);
+    return term.onLoop(start.thenCompose(_ -> lane.run(() -> moveNow(transaction))))
+        .whenComplete((_, _) -> {
+          transaction.staging().moving(null);
+          term.later(() -> over.complete(null));
+        });
+  }
+
+  private CompletableFuture<Void> moveNow(ShardTransaction transaction) {
+    // While it waited, it may have been undone, or a swap may have left its rows in an old layout.
+    if (isAllStaged(transaction) || !transaction.missedSwaps().isEmpty()) {
+      return NOTHING;
+    }
+    StagedWrites earlier =
+        Objects.requireNonNullElseGet(transaction.staging().writes(), () -> begin(transaction));
+    Piece piece = pieceOf(transaction, earlier);
+    StagedWrites staged = piece.result();
+    requireWithinLimits(staged);
+    CompletableFuture<Void> room =
+        DiskRoom.obstacle(
+            term, staged.size().bytes() - earlier.size().bytes(), staged.size().onlyDeletes());
+    if (room != null) {
+      return room.thenCompose(_ -> moveNow(transaction));
+    }
+    return log(transaction, staged, piece.entries())
+        .thenRun(() -> {
+          transaction.writes().clearMoved();
+          locks.releaseLatest(transaction, 0);
+          Failpoints.reach("commit.staged");
+        });
+  }
+
+  private StagedWrites begin(ShardTransaction transaction) {
+    if (stagedLocks.count() >= MAX_STAGED_TRANSACTIONS) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "shard %d has its limit of %d large transactions"
+              .formatted(term.shard().shard(), MAX_STAGED_TRANSACTIONS));
+    }
+    return StagedWrites.empty(
+        transaction.database(), (term.number() << Integer.SIZE) + ++scratches);
+  }
+
+  private Piece pieceOf(ShardTransaction transaction, StagedWrites earlier) {
+    Schema schema = term.database(transaction.database()).schema();
+    var piece = new Piece(earlier, term.shard().store());
+    transaction.locks().stream()
+        .forEach(
+            held -> piece.lock(held.step(), StagedLocks.sectionOf(held.key()), held.key().value()));
+    TableRules rules = null;
+    for (WriteSet.Write write : transaction.writes().inOrderMade()) {
+      TableId table = write.change().table();
+      if (rules == null || !rules.table().id().equals(table)) {
+        rules = compiler.rules(transaction.database(), schema, table);
+      }
+      piece.write(write.step(), write.change(), rules);
+    }
+    return piece;
+  }
+
+  private void requireWithinLimits(StagedWrites staged) {
+    long mostBytes = term.shard().role().mostTransactionBytes();
+    if (staged.size().writtenBytes() > mostBytes) {
+      throw tooLarge("a transaction may write at most " + (mostBytes >> 30) + " GB on one shard");
+    }
+    if (staged.undoCount() > MAX_ROLLBACKS) {
+      throw tooLarge(
+          "a large transaction may undo staged writes at most "
+              + MAX_ROLLBACKS
+              + " times on one shard");
+    }
+  }
+
+  private static SqlException tooLarge(String message) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        message,
+        null,
+        "Split the work into several transactions.");
+  }
+
+  private CompletableFuture<Long> log(
+      ShardTransaction transaction, @Nullable StagedWrites staged, List<Piece.Entry> entries) {
+    stagedLocks.update(transaction, staged);
+    return term.propose(new ShardCommand.Stage(transaction.id(), staged, entries));
+  }
+
+  private static boolean isAllStaged(ShardTransaction transaction) {
+    return transaction.locks().isEmpty() && transaction.writes().inOrderMade().isEmpty();
+  }
+}
