@@ -217,7 +217,7 @@ final class Applier<R> {
 
   private void finished(int count) {
     busy = false;
-    stalled = count < ready.size();
+    stalled = count == 0;
     if (count > 0) {
       applied = ready.get(count - 1).index();
     }

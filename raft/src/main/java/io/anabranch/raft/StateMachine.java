@@ -29,9 +29,9 @@ public interface StateMachine<R> {
   long appliedIndex();
 
   /**
-   * Applies commands in order and returns one result for each that it applied. Returning fewer
-   * stalls the replica until {@link RaftGroup#resume}, when the rest are offered again. A stalled
-   * replica still logs and votes. A leader that stays stalled hands over.
+   * Applies commands in order and returns one result for each that it applied. The rest are offered
+   * again in a later task. Returning none stalls the replica until {@link RaftGroup#resume}. A
+   * stalled replica still logs and votes. A leader that stays stalled hands over.
    */
   List<R> apply(List<Command> commands);
 

@@ -33,7 +33,10 @@ final class ShardMachine implements StateMachine<Long> {
   private static final Logger LOG = LoggerFactory.getLogger(ShardMachine.class);
   private static final Duration DISK_RETRY = Duration.ofSeconds(1);
 
-  private static final long SHARED_BATCH_BYTES = 4 << 20;
+  /** A replica that is behind stops after so much, to bound a batch and to let other tasks run. */
+  private static final long BYTES_PER_TASK = 2 << 20;
+
+  private static final long NANOS_PER_TASK = Duration.ofMillis(10).toNanos();
 
   private record Proposal(Bytes encoded, ShardCommand command) {}
 
@@ -91,8 +94,14 @@ final class ShardMachine implements StateMachine<Long> {
     Store store = replica.store();
     Batch shared = null;
     long lastIndex = 0;
-    long sharedBytes = 0;
+    long bytes = 0;
+    long start = replica.scheduler().nanos();
     for (Command logged : commands) {
+      if (!results.isEmpty()
+          && (bytes > BYTES_PER_TASK || replica.scheduler().nanos() - start > NANOS_PER_TASK)) {
+        break;
+      }
+      bytes += logged.data().length();
       ShardCommand command = decode(logged.data());
       if (command instanceof ShardCommand.Advance && shared != null) {
         shared.commit(lastIndex);
@@ -102,12 +111,7 @@ final class ShardMachine implements StateMachine<Long> {
         shared = shared == null ? store.batch() : shared;
         results.add(replica.applier().apply(store, shared, logged.index(), command));
         lastIndex = logged.index();
-        sharedBytes += logged.data().length();
-        if (sharedBytes > SHARED_BATCH_BYTES) {
-          shared.commit(lastIndex);
-          shared = null;
-          sharedBytes = 0;
-        }
+
         continue;
       }
       if (shared != null) {

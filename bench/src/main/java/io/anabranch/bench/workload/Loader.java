@@ -23,8 +23,8 @@ import org.postgresql.PGConnection;
 
 /** Loads generated rows with parallel COPYs, each of which stays on one shard. */
 public final class Loader {
-  /** About 2 MB: far below a transaction's limit, and large enough to hide the commit. */
-  private static final int ACCOUNTS_PER_COPY = 200;
+  /** 6,000 rows: too few for a shard to stage them, and enough to hide the commit. */
+  private static final int ACCOUNTS_PER_COPY = 60;
 
   private static final int COPIES_PER_SHARD_AND_TASK = 2;
   private static final int ATTEMPTS = 30;

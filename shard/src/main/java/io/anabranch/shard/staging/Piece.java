@@ -4,7 +4,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Index;
 import io.anabranch.shard.query.TableRules;
-import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,10 +29,10 @@ public final class Piece {
   private long replacedBytes;
   private boolean onlyDeletes = true;
 
-  /** Starts a piece. The store must hold all of the earlier ones. */
-  public Piece(StagedWrites earlier, StoreReader store) {
+  /** Starts a piece. The scratch must hold all of the earlier ones. */
+  public Piece(StagedWrites earlier, StagedRows stored) {
     this.earlier = earlier;
-    this.stored = new StagedRows(earlier, store);
+    this.stored = stored;
     earlier.extents().forEach(extent -> extents.put(extent.section(), extent));
     lowestStep = earlier.lowestStep();
     highestStep = earlier.highestStep();

@@ -21,8 +21,15 @@ public final class StagedRows {
 
   private final StagedWrites staged;
   private final @Nullable ScratchReader scratch;
+  private final @Nullable Misses misses;
 
   public StagedRows(StagedWrites staged, StoreReader store) {
+    this(staged, store, null);
+  }
+
+  /** Reads the newest state of a scratch, and reads no key twice that it lacks. */
+  public StagedRows(StagedWrites staged, StoreReader store, @Nullable Misses misses) {
+    this.misses = misses;
     this.staged = staged;
     this.scratch = store.scratch(staged.scratch());
   }
@@ -40,8 +47,11 @@ public final class StagedRows {
 
   /** Returns the newest version that is not undone. */
   @Nullable RowVersion latest(Section section, Bytes key) {
-    Bytes stored =
-        scratch != null && staged.mayHold(section, key) ? scratch.get(section.stored(key)) : null;
+    if (scratch == null || !staged.mayHold(section, key)) {
+      return null;
+    }
+    Bytes storedKey = section.stored(key);
+    Bytes stored = misses == null ? scratch.get(storedKey) : misses.get(scratch, storedKey);
     return stored == null ? null : skipUndone(section, key, RowVersion.decode(stored));
   }
 

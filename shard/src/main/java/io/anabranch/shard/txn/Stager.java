@@ -114,6 +114,7 @@ public final class Stager {
     }
     return log(transaction, staged, piece.entries())
         .thenRun(() -> {
+          transaction.staging().pieceApplied();
           transaction.writes().clearMoved();
           locks.releaseLatest(transaction, 0);
           Failpoints.reach("commit.staged");
@@ -133,7 +134,7 @@ public final class Stager {
 
   private Piece pieceOf(ShardTransaction transaction, StagedWrites earlier) {
     Schema schema = term.database(transaction.database()).schema();
-    var piece = new Piece(earlier, term.shard().store());
+    var piece = new Piece(earlier, transaction.staging().rows(earlier, term.shard().store()));
     transaction.locks().stream()
         .forEach(
             held -> piece.lock(held.step(), StagedLocks.sectionOf(held.key()), held.key().value()));

@@ -1,6 +1,9 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.shard.staging.Misses;
+import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
+import io.anabranch.store.StoreReader;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 public final class Staging {
   private @Nullable StagedWrites writes;
   private @Nullable CompletableFuture<Void> moving;
+
+  private @Nullable Misses misses;
 
   Staging() {}
 
@@ -21,6 +26,16 @@ public final class Staging {
    */
   public @Nullable CompletableFuture<Void> moving() {
     return moving;
+  }
+
+  /** Reads the transaction's own scratch as it is now. */
+  StagedRows rows(StagedWrites staged, StoreReader store) {
+    misses = misses == null ? new Misses() : misses;
+    return new StagedRows(staged, store, misses);
+  }
+
+  void pieceApplied() {
+    misses = null;
   }
 
   void describe(@Nullable StagedWrites latest) {

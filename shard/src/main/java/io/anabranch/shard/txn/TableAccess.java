@@ -59,7 +59,7 @@ public final class TableAccess {
 
   private @Nullable StagedRows stagedRows() {
     StagedWrites writes = transaction.staging().writes();
-    return writes == null ? null : new StagedRows(writes, term.shard().store());
+    return writes == null ? null : transaction.staging().rows(writes, term.shard().store());
   }
 
   public void expectManyNewKeys() {

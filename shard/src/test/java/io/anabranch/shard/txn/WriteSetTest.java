@@ -55,7 +55,7 @@ class WriteSetTest {
   @Test
   void aWriteCostsItsTreesAndBothItsImages() {
     writes.put(1, change("k", "x".repeat(5120), null), 13);
-    assertThat(writes.cost()).isEqualTo(13 + 10);
+    assertThat(writes.cost()).isEqualTo(13 + 20);
     assertThat(memory.used()).isGreaterThan(5120);
   }
 
