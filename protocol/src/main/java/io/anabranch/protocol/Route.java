@@ -56,11 +56,11 @@ final class Route implements Scout.Listener {
     this.lapsedNanos = nextSurveyNanos;
   }
 
-  synchronized List<NodeId> replicas() {
+  List<NodeId> replicas() {
     return replicas;
   }
 
-  NodeId leader() {
+  synchronized NodeId leader() {
     return way.leader();
   }
 

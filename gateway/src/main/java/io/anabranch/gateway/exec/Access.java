@@ -97,6 +97,20 @@ public final class Access {
     return routed.isEmpty() ? Map.of(0, base.withKeys(List.of())) : routed;
   }
 
+  /** Returns the shards that it can reach, or null if they depend on what the statement reads. */
+  @Nullable Set<Integer> shardsKnownAtStart(Execution execution) {
+    var shards = new TreeSet<Integer>();
+    for (KeySpan span : spans) {
+      if (span.shardKeys() != null
+          && !span.shardKeys().stream()
+              .allMatch(key -> key.readsOnlyParameters(execution.parameterCount()))) {
+        return null;
+      }
+      shards.addAll(shardsOf(span, execution));
+    }
+    return shards;
+  }
+
   public String describe() {
     String how =
         byFullKey ? "Key Lookup" : spans.getFirst().isBounded() ? "Range Scan" : "Full Scan";

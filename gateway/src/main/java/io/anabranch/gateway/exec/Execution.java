@@ -8,6 +8,7 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import java.util.AbstractList;
 import java.util.HashMap;
@@ -23,15 +24,19 @@ public final class Execution implements AutoCloseable {
   private final Session session;
   private final Slots slots;
   private final @Nullable Object[] values;
+  private final int parameterCount;
   private final Environment environment;
   private final MemoryBudget.Account memory;
   private final Frame frame;
   private @Nullable Map<Object, Object> remembered;
   private @Nullable Set<Runnable> cleanups;
+  private @Nullable ReadSet reads;
+  private @Nullable ReadPoint readPoint;
 
   public Execution(Session session, Slots slots, List<Object> parameters) {
     this.session = session;
     this.slots = slots;
+    this.parameterCount = parameters.size();
     this.values = parameters.toArray(new Object[slots.size()]);
     this.environment = session.work().environment();
     this.memory = session.services().memory().open();
@@ -48,6 +53,11 @@ public final class Execution implements AutoCloseable {
 
   public int shardCount() {
     return session.services().cluster().shardCount();
+  }
+
+  /** Says that the statement may go to the shards more than once, for these reads. */
+  public void expect(ReadSet several) {
+    reads = several;
   }
 
   public void checkCancelled() {
@@ -135,7 +145,26 @@ public final class Execution implements AutoCloseable {
       cleanups.forEach(Runnable::run);
       cleanups.clear();
     }
+    if (readPoint != null) {
+      readPoint.close();
+    }
     memory.close();
+  }
+
+  /** Returns the instant to read as of, or null if the statement's only read may choose one. */
+  @Nullable ReadPoint readPoint() {
+    ReadPoint ofTransaction = session.isolation().transactionPoint();
+    if (ofTransaction != null) {
+      return ofTransaction;
+    }
+    if (readPoint == null && reads != null) {
+      readPoint = reads.choose(this);
+    }
+    return readPoint;
+  }
+
+  int parameterCount() {
+    return parameterCount;
   }
 
   Frame frame() {

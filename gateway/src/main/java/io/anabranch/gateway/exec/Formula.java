@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Formula {
   public static final Layout NO_ROW = new Layout(List.of(), List.of());
 
-  private final Type type;
+  private final Expr expr;
   private final Evaluator evaluator;
 
   public Formula(Expr expr) {
@@ -24,7 +24,7 @@ public final class Formula {
       throw SqlException.unsupported(
           "a table column inside a subquery, an array or a system function");
     }
-    this.type = expr.type();
+    this.expr = expr;
     this.evaluator = Evaluator.compile(expr, NO_ROW);
   }
 
@@ -48,7 +48,13 @@ public final class Formula {
   }
 
   public Type type() {
-    return type;
+    return expr.type();
+  }
+
+  /** Returns whether it reads no slot but the client's parameters, of which there are so many. */
+  boolean readsOnlyParameters(int parameterCount) {
+    return Exprs.walk(expr)
+        .noneMatch(part -> part instanceof Expr.Parameter slot && slot.index() >= parameterCount);
   }
 
   public @Nullable Object evaluate(Execution execution) {

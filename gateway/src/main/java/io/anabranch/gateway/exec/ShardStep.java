@@ -4,6 +4,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -80,7 +81,8 @@ public final class ShardStep {
   }
 
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
-    Result result = execution.session().work().execute(plan, arguments);
+    ReadPoint point = plan.operation().locks() ? null : execution.readPoint();
+    Result result = execution.session().work().execute(plan, arguments, point);
     execution.noteMisfits(result, table);
     return result;
   }

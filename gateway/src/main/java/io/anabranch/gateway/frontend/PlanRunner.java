@@ -13,6 +13,7 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
 
@@ -39,6 +40,9 @@ final class PlanRunner {
    */
   Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
     long startNanos = session.services().scheduler().nanos();
+    if (!(statement.statement() instanceof SessionStatement.Show)) {
+      session.isolation().statementStarts(alone);
+    }
     for (int tries = 1; ; tries++) {
       Planned plan = statement.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
@@ -58,7 +62,7 @@ final class PlanRunner {
         session.cancellation().check();
       } catch (SqlException e) {
         boolean lost = alone && e.state() == SqlState.SERIALIZATION_FAILURE;
-        if (tries >= TRIES || !(lost || mayBeStale(e, plan))) {
+        if (tries >= TRIES || !(lost || lostOwnInstant(e) || mayBeStale(e, plan))) {
           throw e;
         }
       }
@@ -69,6 +73,11 @@ final class PlanRunner {
   /** Returns whether the error is one of SQL's data exceptions. */
   static boolean isAboutValues(SqlException error) {
     return error.state().code().startsWith("22");
+  }
+
+  private boolean lostOwnInstant(SqlException error) {
+    return error.state() == SqlState.SNAPSHOT_TOO_OLD
+        && session.isolation().transactionPoint() == null;
   }
 
   /** The gateway rejects some values by itself, before any shard can tell it of a newer schema. */

@@ -113,13 +113,18 @@ final class SessionCommands {
   }
 
   private void setModes(SessionStatement.Modes modes, boolean forSession) {
-    if (modes.isolation() == SessionStatement.Isolation.REPEATABLE_READ
-        || modes.isolation() == SessionStatement.Isolation.SERIALIZABLE) {
+    if (modes.isolation() == SessionStatement.Isolation.SERIALIZABLE) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "isolation level " + modes.isolation().name().replace('_', ' ') + " is not supported",
+          "isolation level SERIALIZABLE is not supported",
           null,
-          "Transactions run at READ COMMITTED. Lock rows with SELECT ... FOR UPDATE.");
+          "Write at READ COMMITTED, and lock rows with SELECT ... FOR UPDATE. Read at REPEATABLE READ.");
+    }
+    if (modes.isolation() != null) {
+      work.set(
+          forSession ? Setting.DEFAULT_TRANSACTION_ISOLATION : Setting.TRANSACTION_ISOLATION,
+          modes.isolation().name().replace('_', ' '),
+          false);
     }
     if (modes.readOnly() != null) {
       work.set(

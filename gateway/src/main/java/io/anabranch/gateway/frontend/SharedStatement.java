@@ -75,7 +75,7 @@ final class SharedStatement {
    * Plans on the cached schema. If that fails, the schema may be behind, so it is read again first.
    */
   Planned plan(Session session) {
-    Schema cached = session.database().schema();
+    Schema cached = session.schema();
     try {
       return planOn(cached, session);
     } catch (SqlException e) {
@@ -83,7 +83,7 @@ final class SharedStatement {
         session.work().requireNoDdl();
       }
       Schema newest = session.database().refreshSchema();
-      if (newest.version() == cached.version()) {
+      if (newest.version() == cached.version() || session.isolation().transactionSchema() != null) {
         throw e;
       }
       return planOn(newest, session);
@@ -101,7 +101,7 @@ final class SharedStatement {
       known = make(schema, Map.of(), session);
       planned = known;
     }
-    return known;
+    return serves(known, schema, session) ? known : make(schema, Map.of(), session);
   }
 
   /**
@@ -109,7 +109,7 @@ final class SharedStatement {
    * so that a statement whose lengths vary is seldom planned again.
    */
   Planned planFor(Map<Integer, Integer> lengths, Session session) {
-    Schema schema = session.database().schema();
+    Schema schema = session.schema();
     Sized known = sized;
     Map<Integer, Integer> capacities = new HashMap<>(known == null ? Map.of() : known.capacities());
     lengths.forEach((parameter, length) ->
@@ -119,7 +119,7 @@ final class SharedStatement {
             Math::max));
     if (known != null
         && known.capacities().equals(capacities)
-        && known.plan().schemaVersion() >= schema.version()) {
+        && serves(known.plan(), schema, session)) {
       return known.plan();
     }
     Planned plan = make(schema, capacities, session);
@@ -127,6 +127,13 @@ final class SharedStatement {
       sized = new Sized(capacities, plan);
     }
     return plan;
+  }
+
+  /** A plan on a newer schema does as well, unless the transaction is held to its snapshot's. */
+  private static boolean serves(Planned plan, Schema schema, Session session) {
+    return plan.schemaVersion() == schema.version()
+        || (plan.schemaVersion() > schema.version()
+            && session.isolation().transactionSchema() == null);
   }
 
   private Planned make(Schema schema, Map<Integer, Integer> arrayCapacities, Session session) {

@@ -34,7 +34,7 @@ public final class StatementCache {
   Portal portal(Parsed parsed, Session session) {
     Optional<Literals.Lifted> lifted =
         parsed.statement() instanceof Query || parsed.statement() instanceof Write
-            ? Literals.lift(parsed.statement(), session.database().schema())
+            ? Literals.lift(parsed.statement(), session.schema())
             : Optional.empty();
     return lifted
         .flatMap(shape -> sharedPortal(shape, parsed.text(), session))
@@ -54,7 +54,7 @@ public final class StatementCache {
             : new SharedStatement(
                 new Parsed(shape.statement(), text, shape.values().size()), shape.types());
     try {
-      statement.planOn(session.database().schema(), session);
+      statement.planOn(session.schema(), session);
     } catch (SqlException e) {
       return Optional.empty();
     }

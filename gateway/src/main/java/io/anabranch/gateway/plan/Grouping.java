@@ -116,6 +116,7 @@ final class Grouping implements Scope {
   /** Plans groups that each shard computes in part. */
   Relation overShards(Table table, @Nullable Expr filter) {
     Access access = AccessChooser.choose(names.planning, table, filter, List.of(), false);
+    names.planning.plainReads.add(access);
     ShardStep step =
         ShardStep.of(
             names.planning.schema,

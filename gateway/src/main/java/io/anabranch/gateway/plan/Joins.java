@@ -160,6 +160,8 @@ final class Joins {
   }
 
   private QueryPlan table(RelationName name) {
+    // A WITH query is run again wherever it is named.
+    names.common(name).ifPresent(names.planning::reads);
     names.planning.readsCatalogs |= SystemTables.find(name).isPresent();
     return names
         .common(name)

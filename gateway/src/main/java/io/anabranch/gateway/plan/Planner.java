@@ -83,7 +83,8 @@ public final class Planner {
         planning.arrays.used(),
         planning.slots,
         plan.columns(),
-        execution -> new Outcome(command, count, plan.rows().open(execution)),
+        planning.atOneInstant(
+            execution -> new Outcome(command, count, plan.rows().open(execution))),
         planning.locks ? Planned.Effect.LOCKS : Planned.Effect.READS,
         "SELECT FOR UPDATE",
         planning.tableReads > 0);
@@ -96,7 +97,7 @@ public final class Planner {
         planning.arrays.used(),
         planning.slots,
         plan.returning().isEmpty() ? null : plan.returning(),
-        plan.command(),
+        planning.atOneInstant(plan.command()),
         plan.atOnce() && !planning.locks ? Planned.Effect.WRITES_AT_ONCE : Planned.Effect.WRITES,
         plan.verb(),
         true);

@@ -1,5 +1,8 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.Sets;
+import io.anabranch.gateway.exec.Access;
+import io.anabranch.gateway.exec.ReadSet;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -11,6 +14,7 @@ import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned. */
@@ -21,6 +25,12 @@ final class Planning {
   final Parameters parameters;
   final ArrayParameters arrays;
   final List<String> steps = new ArrayList<>();
+  private final Set<QueryPlan> commonsRead = Sets.newIdentityHashSet();
+
+  /** The accesses that read without locks, and whether one of them may run more than once. */
+  final List<Access> plainReads = new ArrayList<>();
+
+  boolean repeatsReads;
   int tableReads;
   boolean locks;
   boolean readsCatalogs;
@@ -35,6 +45,22 @@ final class Planning {
     this.slots = new Slots(declaredParameters.size());
     this.arrays = new ArrayParameters(slots, arrayCapacities);
     this.parameters = new Parameters(declaredParameters);
+  }
+
+  /** Returns the command, made to read as of one instant if it goes to the shards repeatedly. */
+  Planned.Command atOneInstant(Planned.Command command) {
+    if (plainReads.size() < (repeatsReads ? 1 : 2)) {
+      return command;
+    }
+    var reads = new ReadSet(schema.version(), List.copyOf(plainReads));
+    return execution -> {
+      execution.expect(reads);
+      return command.run(execution);
+    };
+  }
+
+  void reads(QueryPlan common) {
+    repeatsReads |= !commonsRead.add(common);
   }
 
   Binder binder(Scope scope) {

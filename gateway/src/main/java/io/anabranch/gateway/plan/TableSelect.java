@@ -62,6 +62,9 @@ final class TableSelect {
     planning.locks |= wanted != null;
     boolean locksTooMany =
         wanted != null && paging.limit() != null && !(access.isOneShard() && access.isOrdered());
+    if (wanted == null || locksTooMany) {
+      planning.plainReads.add(access);
+    }
     FirstRows rows =
         locksTooMany
             ? select.lockedInTurn(values, order, locking)

@@ -3,6 +3,7 @@ package io.anabranch.gateway.session;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.DatabaseClient;
 
@@ -20,6 +21,7 @@ public final class Session {
   private final MessageWriter client;
   private final Cancellation cancellation;
   private final Work work;
+  private final Isolation isolation;
   private final AdvisoryLocks advisoryLocks;
 
   public Session(
@@ -39,6 +41,7 @@ public final class Session {
     var shards = database.session();
     this.cancellation = new Cancellation(shards, services.scheduler());
     this.advisoryLocks = new AdvisoryLocks(this, shards);
+    this.isolation = new Isolation(this, shards);
     this.work = new Work(this, shards, settings);
   }
 
@@ -72,6 +75,16 @@ public final class Session {
 
   public AdvisoryLocks advisoryLocks() {
     return advisoryLocks;
+  }
+
+  public Isolation isolation() {
+    return isolation;
+  }
+
+  /** Returns the schema to plan on, which may be behind unless the transaction has a snapshot. */
+  public Schema schema() {
+    Schema held = isolation.transactionSchema();
+    return held == null ? database.schema() : held;
   }
 
   public Work work() {

@@ -35,7 +35,7 @@ public enum Setting {
       true,
       value -> matching(value, "iso(, ?(mdy|us))?|mdy(, ?iso)?", "ISO, MDY")),
   DEFAULT_TRANSACTION_ISOLATION(
-      "default_transaction_isolation", "read committed", false, only("read committed")),
+      "default_transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", true, Setting::onOrOff),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, only("1", "2", "3")),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
@@ -61,7 +61,8 @@ public enum Setting {
   STATEMENT_TIMEOUT("statement_timeout", "0", false, Setting::time),
   SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, only("on")),
   TIME_ZONE("TimeZone", "UTC", true, TimeZones::sessionName),
-  TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, only("read committed")),
+  TRANSACTION_ISOLATION(
+      "transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Setting::onOrOff);
 
   private static final java.util.regex.Pattern TIME =
@@ -146,6 +147,10 @@ public enum Setting {
         : millis % 60_000 == 0
             ? millis / 60_000 + "min"
             : millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
+  }
+
+  private static Rule isolationLevels() {
+    return only("read uncommitted", Isolation.READ_COMMITTED, Isolation.REPEATABLE_READ);
   }
 
   private static Rule only(String... values) {

@@ -30,6 +30,9 @@ public final class Settings {
     if (value != null) {
       return value;
     }
+    if (setting == Setting.TRANSACTION_ISOLATION) {
+      return get(Setting.DEFAULT_TRANSACTION_ISOLATION);
+    }
     return setting == Setting.TRANSACTION_READ_ONLY
         ? get(Setting.DEFAULT_TRANSACTION_READ_ONLY)
         : setting.initial();

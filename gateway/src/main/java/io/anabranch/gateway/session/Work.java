@@ -6,6 +6,7 @@ import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
@@ -100,15 +101,25 @@ public final class Work {
   /** Changes a setting, to its value at connection if none is given. */
   public void set(Setting setting, @Nullable String value, boolean local) {
     String chosen = value == null ? initial.get(setting) : value;
-    use(current.with(setting, chosen));
-    if (!local && setting != Setting.TRANSACTION_READ_ONLY) {
+    if (setting == Setting.TRANSACTION_ISOLATION) {
+      session.isolation().requireChangeableTo(setting.accept(chosen), !savepoints.isEmpty());
+    }
+    use(keepingIsolation(current).with(setting, chosen));
+    if (!local
+        && setting != Setting.TRANSACTION_READ_ONLY
+        && setting != Setting.TRANSACTION_ISOLATION) {
       lasting = lasting.with(setting, chosen);
     }
   }
 
   public void resetSettings() {
-    use(initial);
+    use(keepingIsolation(initial));
     lasting = initial;
+  }
+
+  /** A change of the default level must not reach the transaction that is under way. */
+  private Settings keepingIsolation(Settings next) {
+    return next.with(Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION));
   }
 
   /** Returns the time zone, and what now() gives until the transaction ends. */
@@ -140,11 +151,12 @@ public final class Work {
   }
 
   /** Runs a plan in the transaction if one has begun, and otherwise commits it by itself. */
-  public Result execute(Plan plan, Map<Integer, Arguments> arguments) {
+  public Result execute(Plan plan, Map<Integer, Arguments> arguments, @Nullable ReadPoint point) {
     requireUnchanged(plan.operation().table());
-    return transaction == null
-        ? shards.execute(plan, arguments)
-        : transaction.execute(plan, arguments);
+    // A transaction with a snapshot has written nothing that its queries would have to see.
+    return transaction == null || session.isolation().transactionPoint() != null
+        ? shards.execute(plan, arguments, point)
+        : transaction.execute(plan, arguments, point);
   }
 
   public SortedMap<Integer, Long> lastCommit() {
@@ -186,6 +198,7 @@ public final class Work {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + command + " in a read-only transaction");
     }
+    session.isolation().requireWritable(command);
   }
 
   /**
@@ -238,7 +251,8 @@ public final class Work {
 
   /** Returns the newest schema, as this transaction's DDL will leave it. */
   public Schema visibleSchema() {
-    return ddl.preview();
+    Schema held = session.isolation().transactionSchema();
+    return held == null ? ddl.preview() : held;
   }
 
   public void begin() {
@@ -268,6 +282,7 @@ public final class Work {
     ddl.clear();
     wroteRows = false;
     firstVersion = Long.MAX_VALUE;
+    session.isolation().transactionEnded();
     environment = null;
     lasting = committed;
     use(committed);

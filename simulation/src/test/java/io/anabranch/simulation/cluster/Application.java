@@ -50,6 +50,11 @@ final class Application {
     user(this::transfer);
     user(connection -> note(connection, Ledger.PRODUCTION));
     user(this::watchSchema);
+    var auditor = new Auditor(world, ledger, exposure);
+    // Two auditors raise the stamps under each other. With none, stamps never rise.
+    for (int left = world.pick(List.of(0, 0, 1, 2)); left > 0; left--) {
+      user(connection -> auditor.audit(connection.sql));
+    }
     if (world.chance(0.5)) {
       user(this::writeMisfit);
     } else if (world.chance(0.7)) {

@@ -1,5 +1,6 @@
 package io.anabranch.simulation.cluster;
 
+import com.google.common.collect.Maps;
 import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.simulation.World;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -32,6 +34,9 @@ final class Ledger {
     final Map<Integer, Long> positions = new TreeMap<>();
     Outcome outcome = Outcome.UNKNOWN;
     long acknowledgedAt = Long.MAX_VALUE;
+
+    /** When the first read that showed any of it had ended. */
+    private long shownAt = Long.MAX_VALUE;
 
     private Transfer(int id, int connection, String database, Map<Integer, Integer> amounts) {
       this.id = id;
@@ -99,14 +104,7 @@ final class Ledger {
   View read(String database, SqlConnection connection) {
     long startedAt = world.nanos();
     var before = positions(connection, "anabranch_positions");
-    var amounts = new TreeMap<Integer, Map<Integer, Integer>>();
-    for (List<String> row : connection.run("SELECT transfer, account, amount FROM entries")) {
-      Integer repeated =
-          amounts
-              .computeIfAbsent(Integer.valueOf(row.get(0)), _ -> new TreeMap<>())
-              .put(Integer.valueOf(row.get(1)), Integer.valueOf(row.get(2)));
-      world.check(repeated == null, "a row appears once", database, row);
-    }
+    var amounts = entries(database, connection, "");
     var balances = new TreeMap<Integer, Integer>();
     connection
         .run("SELECT id, balance FROM accounts")
@@ -121,6 +119,57 @@ final class Ledger {
             positions(connection, "anabranch_positions"));
     checks.add(() -> checkAgainstPositions(view));
     return view;
+  }
+
+  static List<Integer> allAccounts() {
+    return IntStream.range(0, ACCOUNTS).boxed().toList();
+  }
+
+  /** Reads the entries of some of production's accounts in one statement, beside the writers. */
+  Map<Integer, Map<Integer, Integer>> readInstant(
+      SqlConnection connection, List<Integer> accounts) {
+    long startedAt = world.nanos();
+    String list = accounts.stream().map(String::valueOf).collect(Collectors.joining(", "));
+    var amounts = entries(PRODUCTION, connection, " WHERE account IN (" + list + ")");
+    var missedByConnection = new HashMap<Integer, Transfer>();
+    for (Transfer transfer : transfers) {
+      var wanted = Maps.filterKeys(transfer.amounts, accounts::contains);
+      Map<Integer, Integer> seen = amounts.get(transfer.id);
+      if (seen != null) {
+        world.check(
+            seen.equals(wanted), "a statement sees all of a transaction or none", transfer, seen);
+        world.check(
+            !missedByConnection.containsKey(transfer.connection),
+            "a statement sees no commit without its connection's earlier ones",
+            transfer,
+            missedByConnection.get(transfer.connection));
+        transfer.shownAt = Math.min(transfer.shownAt, world.nanos());
+      } else if (transfer.database.equals(PRODUCTION) && !wanted.isEmpty()) {
+        world.check(
+            Math.min(transfer.acknowledgedAt, transfer.shownAt) >= startedAt,
+            "a statement sees all that was acknowledged or shown before it began",
+            transfer);
+        if (transfer.outcome == Outcome.COMMITTED) {
+          missedByConnection.putIfAbsent(transfer.connection, transfer);
+        }
+      }
+    }
+    world.count("read of several shards");
+    return amounts;
+  }
+
+  private Map<Integer, Map<Integer, Integer>> entries(
+      String database, SqlConnection connection, String where) {
+    var amounts = new TreeMap<Integer, Map<Integer, Integer>>();
+    for (List<String> row :
+        connection.run("SELECT transfer, account, amount FROM entries" + where)) {
+      Integer repeated =
+          amounts
+              .computeIfAbsent(Integer.valueOf(row.get(0)), _ -> new TreeMap<>())
+              .put(Integer.valueOf(row.get(1)), Integer.valueOf(row.get(2)));
+      world.check(repeated == null, "a row appears once", database, row);
+    }
+    return amounts;
   }
 
   /**

@@ -1,0 +1,89 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.Session.Snapshot;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which commits a session's statements see. At READ COMMITTED each statement has an instant of its
+ * own. At REPEATABLE READ the first one takes a snapshot of every shard and of the schema, which
+ * serves until the transaction ends.
+ */
+public final class Isolation {
+  static final String READ_COMMITTED = "read committed";
+  static final String REPEATABLE_READ = "repeatable read";
+
+  private final Session session;
+  private final io.anabranch.protocol.client.Session shards;
+  private boolean queried;
+  private @Nullable Snapshot snapshot;
+
+  Isolation(Session session, io.anabranch.protocol.client.Session shards) {
+    this.session = session;
+    this.shards = shards;
+  }
+
+  /**
+   * Notes that a query or a write starts.
+   *
+   * @param alone whether it is all of its transaction, and so needs no snapshot beyond its own
+   */
+  public void statementStarts(boolean alone) {
+    queried = true;
+    if (!alone && snapshot == null && isRepeatable()) {
+      snapshot = shards.snapshot();
+    }
+  }
+
+  /** Returns the point that the whole transaction reads at, if it has one. */
+  public @Nullable ReadPoint transactionPoint() {
+    return snapshot == null ? null : snapshot.point();
+  }
+
+  /** Returns the schema that the transaction is held to, if it has a snapshot. */
+  public @Nullable Schema transactionSchema() {
+    return snapshot == null ? null : snapshot.schema();
+  }
+
+  /** Returns a point for the several reads of one statement, which the caller must close. */
+  public ReadPoint readPoint(long schemaVersion, Set<Integer> needed, boolean mayReadAny) {
+    return shards.readPoint(schemaVersion, needed, mayReadAny);
+  }
+
+  void requireWritable(String command) {
+    if (isRepeatable()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          command + " is not supported at isolation level REPEATABLE READ",
+          "Only transactions that neither write nor lock rows can run at REPEATABLE READ.",
+          "Write at READ COMMITTED, and lock the rows that you read with SELECT ... FOR UPDATE.");
+    }
+  }
+
+  /** Refuses another level once the transaction has relied on its present one. */
+  void requireChangeableTo(String level, boolean underSavepoint) {
+    if ((queried || underSavepoint)
+        && !level.equals(session.settings().get(Setting.TRANSACTION_ISOLATION))) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must "
+              + (queried ? "be called before any query" : "not be called in a subtransaction"));
+    }
+  }
+
+  void transactionEnded() {
+    queried = false;
+    if (snapshot != null) {
+      snapshot.point().close();
+      snapshot = null;
+    }
+  }
+
+  private boolean isRepeatable() {
+    return session.settings().get(Setting.TRANSACTION_ISOLATION).equals(REPEATABLE_READ);
+  }
+}

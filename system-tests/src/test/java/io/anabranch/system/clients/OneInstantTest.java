@@ -1,0 +1,217 @@
+package io.anabranch.system.clients;
+
+import static io.anabranch.system.clients.Sql.assertFails;
+import static io.anabranch.system.clients.Sql.execute;
+import static io.anabranch.system.clients.Sql.query;
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.StringWriter;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** What statements and read-only transactions see while others write across shards. */
+class OneInstantTest {
+  private static final String BRANCH = "work";
+  private static final int ACCOUNTS = 12;
+
+  /** The readers go on until this many writes have passed them. */
+  private static final int WRITES = 300;
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int); CREATE INDEX ON accounts (balance)",
+        "CREATE TABLE totals (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, total bigint)",
+        "CREATE TABLE wanderer (id int PRIMARY KEY, tag int)",
+        "INSERT INTO accounts SELECT n, 100 FROM generate_series(1, " + ACCOUNTS + ") n",
+        "INSERT INTO wanderer VALUES (0, 0)");
+    cluster.ok("branch", "create", BRANCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PRODUCTION, BRANCH})
+  void everyWayToAddUpBalancesGivesTheTotalUnderTransfers(String database) throws Throwable {
+    var random = new Random(1);
+    Supplier<String> transfer =
+        () -> {
+          int from = random.nextInt(1, ACCOUNTS);
+          return ("UPDATE accounts SET balance = balance - 7 WHERE id = %d;"
+                  + "UPDATE accounts SET balance = balance + 7 WHERE id = %d")
+              .formatted(from, random.nextInt(from + 1, ACCOUNTS + 1));
+        };
+    List<String> sums =
+        List.of(
+            "SELECT sum(balance) FROM accounts",
+            "SELECT sum(balance) FROM accounts WHERE balance > -1000000",
+            "SELECT (SELECT sum(balance) FROM accounts WHERE id <= 6) + (SELECT sum(balance) FROM accounts WHERE id > 6)",
+            "SELECT sum(balance) FROM (SELECT balance FROM accounts WHERE id < 4 UNION ALL SELECT balance FROM accounts WHERE id >= 4) parts",
+            "SELECT sum((SELECT balance FROM accounts WHERE id = n)) FROM generate_series(1, 12) n",
+            "WITH one AS (SELECT balance FROM accounts WHERE id = 1) SELECT 1200 + (SELECT * FROM one) - (SELECT * FROM one)",
+            "INSERT INTO totals (total) SELECT sum(balance) FROM accounts RETURNING total");
+
+    whileWriting(
+        database,
+        3,
+        transfer,
+        reader -> {
+          for (String sum : sums) {
+            assertThat(query(reader, sum)).as(sum).containsExactly("1200");
+          }
+          var copied = new StringWriter();
+          reader
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut("COPY accounts (balance) TO STDOUT", copied);
+          assertThat(copied.toString().lines().mapToInt(Integer::parseInt).sum()).isEqualTo(1200);
+        });
+  }
+
+  @Test
+  void aRowWhoseKeyKeepsChangingIsCountedOnce() throws Throwable {
+    whileWriting(
+        PRODUCTION,
+        1,
+        () -> "UPDATE wanderer SET id = id + 1",
+        reader -> assertThat(query(reader, "SELECT count(*) FROM wanderer")).containsExactly("1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PRODUCTION, BRANCH})
+  void aRepeatableReadSeesNothingAfterItsFirstStatement(String database) throws SQLException {
+    String table = "frozen_" + database;
+    try (Connection reader = cluster.connect(database);
+        Connection writer = cluster.connect(database)) {
+      execute(writer, "CREATE TABLE " + table + " (id int PRIMARY KEY, v int)");
+      reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      reader.setAutoCommit(false);
+      assertThat(reader.getTransactionIsolation())
+          .isEqualTo(Connection.TRANSACTION_REPEATABLE_READ);
+      execute(writer, "INSERT INTO " + table + " SELECT n, 1 FROM generate_series(1, 9) n");
+
+      assertThat(query(reader, "SELECT v FROM " + table + " WHERE id = 1")).containsExactly("1");
+      execute(writer, "UPDATE " + table + " SET v = 2", "DELETE FROM " + table + " WHERE id = 1");
+      assertThat(query(reader, "SELECT sum(v) FROM " + table)).containsExactly("9");
+      assertThat(query(reader, "SELECT v FROM " + table + " WHERE id = 1")).containsExactly("1");
+
+      reader.commit();
+      assertThat(query(reader, "SELECT sum(v) FROM " + table)).containsExactly("16");
+    }
+  }
+
+  @Test
+  void aRepeatableReadKeepsItsRowsAndItsSchemaAcrossAMerge() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE prices (id int PRIMARY KEY, dollars int)",
+        "INSERT INTO prices VALUES (1, 5), (2, 6), (3, 7)");
+    cluster.ok("branch", "create", "cents");
+    cluster.execute("cents", "ALTER TABLE prices ADD cents int USING dollars * 100, DROP dollars");
+    String rows = "SELECT * FROM prices ORDER BY id";
+    String columns =
+        "SELECT column_name FROM information_schema.columns WHERE table_name = 'prices' ORDER BY 1";
+    try (Connection reader = cluster.connect(PRODUCTION)) {
+      execute(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY", "SELECT 1");
+      cluster.merge("cents");
+      assertThat(cluster.query(PRODUCTION, rows)).containsExactly("1|500", "2|600", "3|700");
+
+      assertThat(query(reader, rows)).containsExactly("1|5", "2|6", "3|7");
+      assertThat(query(reader, columns)).containsExactly("dollars", "id");
+      assertFails("42703", "cents", () -> query(reader, "SELECT cents FROM prices"));
+      execute(reader, "ROLLBACK");
+      assertThat(query(reader, rows)).containsExactly("1|500", "2|600", "3|700");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE accounts SET balance = 0",
+        "INSERT INTO wanderer VALUES (-1, 0)",
+        "SELECT * FROM accounts FOR UPDATE",
+        "CREATE TABLE refused (id int PRIMARY KEY)"
+      })
+  void aRepeatableReadRefusesToWrite(String write) throws SQLException {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertFails("0A000", "REPEATABLE READ", () -> execute(connection, write));
+      execute(connection, "ROLLBACK", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+      assertFails("25006", "read-only", () -> execute(connection, write));
+      execute(connection, "ROLLBACK", "SET default_transaction_isolation = 'repeatable read'");
+      assertFails("0A000", "REPEATABLE READ", () -> execute(connection, write));
+    }
+  }
+
+  @Test
+  void theLevelOfATransactionIsFixedOnceItHasRead() throws SQLException {
+    String show = "SHOW transaction_isolation";
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      execute(
+          connection,
+          "BEGIN",
+          "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      assertThat(query(connection, show)).containsExactly("read committed");
+      execute(connection, "COMMIT", "BEGIN", "RESET ALL");
+      assertThat(query(connection, show)).containsExactly("repeatable read");
+      execute(connection, "SELECT 1", "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+      assertFails(
+          "25001",
+          "before any query",
+          () -> execute(connection, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED"));
+      execute(connection, "ROLLBACK");
+      assertFails(
+          "0A000", "SERIALIZABLE", () -> execute(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE"));
+    }
+  }
+
+  private static void whileWriting(
+      String database, int writers, Supplier<String> writes, ThrowingConsumer<Connection> check)
+      throws Throwable {
+    var stopping = new AtomicBoolean();
+    var written = new AtomicInteger();
+    var running = new ArrayList<Future<?>>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection reader = cluster.connect(database)) {
+      for (int i = 0; i < writers; i++) {
+        running.add(
+            threads.submit(() -> {
+              try (Connection writer = cluster.connect(database)) {
+                for (; !stopping.get(); written.incrementAndGet()) {
+                  execute(writer, writes.get());
+                }
+              }
+              return null;
+            }));
+      }
+      try {
+        while (written.get() < WRITES && running.stream().noneMatch(Future::isDone)) {
+          check.accept(reader);
+        }
+      } finally {
+        stopping.set(true);
+      }
+      for (Future<?> writer : running) {
+        writer.get();
+      }
+    }
+  }
+}

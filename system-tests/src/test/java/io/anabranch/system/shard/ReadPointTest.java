@@ -1,0 +1,119 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.SqlState;
+import io.anabranch.net.NodeId;
+import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.sql.StampRequests.ReadStamp;
+import io.anabranch.protocol.sql.StatementRequests.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Reads as of one instant while leaders change, schemas swap and replicas restart. */
+class ReadPointTest extends ShardsTest {
+  private static final List<String> AT_FIRST = List.of("1|10", "2|20");
+
+  @Test
+  void aSnapshotOutlivesItsLeadersAndASwapAndBindsTheNextLeaders() {
+    Session other = sessionOn("other");
+    try (ReadPoint point = session.snapshot().point()) {
+      shards.loseLeader(0);
+      shards.changeLeader(1);
+      t.set(0, 1, "v", "11").count(other);
+      t.delete(1, 2).count(other);
+      shards.alter("ALTER TABLE t ALTER v TYPE bigint USING v * 100");
+
+      assertThat(scan(session, 0, point)).isEqualTo(AT_FIRST);
+      assertThat(scan(session, 1, point)).isEqualTo(AT_FIRST);
+    }
+    assertThat(shards.table("t").scan(0).rows(session)).containsExactly("1|1100", "2|2000");
+  }
+
+  @Test
+  void aSnapshotThatNoReplicaHasAnyMoreIsTooOld() {
+    try (ReadPoint point = session.snapshot().point()) {
+      t.set(0, 1, "v", "11").count(session);
+      restart(0);
+
+      assertThat(stateOf(() -> scan(session, 0, point))).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+      assertThat(scan(session, 1, point)).isEqualTo(AT_FIRST);
+    }
+  }
+
+  @Test
+  void aQueryWhoseInstantIsLostChoosesAnother() {
+    Session other = sessionOn("other");
+    var first = new AtomicBoolean(true);
+    Session reader =
+        shards
+            .watchedGateway(
+                new NodeId("reader"),
+                request -> {
+                  if (request instanceof Query && first.getAndSet(false)) {
+                    other.snapshot().point().close();
+                    t.set(0, 1, "v", "11").count(other);
+                    restart(0);
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session();
+    var both = Map.of(0, t.scan(0).shards().get(0), 1, t.scan(1).shards().get(1));
+
+    assertThat(TestTable.text(reader.execute(t.scan(0).plan(), both)))
+        .containsExactly("1|11", "2|20", "1|10", "2|20");
+  }
+
+  @Test
+  void aStatementOnOneShardAsksForNoStampHoweverOftenItReads() {
+    var sent = new CopyOnWriteArrayList<Object>();
+    Session reader =
+        shards.watchedGateway(new NodeId("reader"), sent::add).database(Shards.DATABASE).session();
+    t.scan(0).rows(reader);
+    try (ReadPoint point = reader.readPoint(shards.schema().version(), Set.of(0), false)) {
+      assertThat(scan(reader, 0, point)).isEqualTo(AT_FIRST);
+      t.set(0, 1, "v", "11").count(session);
+      assertThat(scan(reader, 0, point)).isEqualTo(AT_FIRST);
+    }
+
+    assertThat(sent).noneMatch(ReadStamp.class::isInstance);
+  }
+
+  @Test
+  void aStatementGoesOnWithoutADeadShardThatItMightHaveRead() {
+    long version = shards.schema().version();
+    shards.lose((_, to) -> shards.replicas(1).contains(to));
+
+    try (ReadPoint point = session.readPoint(version, Set.of(0), true)) {
+      assertThat(scan(session, 0, point)).isEqualTo(AT_FIRST);
+    }
+    shards.heal();
+  }
+
+  /**
+   * A replica that was behind would make the versions anew from its log, so none is left behind.
+   */
+  private void restart(int shard) {
+    shards.until(() ->
+        shards.replicas(shard).stream()
+                .map(replica -> shards.status(replica).appliedIndex())
+                .distinct()
+                .count()
+            == 1);
+    shards.replicas(shard).forEach(shards::stop);
+    shards.replicas(shard).forEach(shards::start);
+  }
+
+  private Session sessionOn(String gateway) {
+    return shards.gateway(new NodeId(gateway)).database(Shards.DATABASE).session();
+  }
+
+  private List<String> scan(Session reader, int shard, ReadPoint point) {
+    return TestTable.text(reader.execute(t.scan(shard).plan(), t.scan(shard).shards(), point));
+  }
+}
