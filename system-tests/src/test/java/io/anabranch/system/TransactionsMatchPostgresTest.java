@@ -96,6 +96,11 @@ class TransactionsMatchPostgresTest {
         "1 SELECT id FROM t WHERE k = 1 ORDER BY v LIMIT 1 FOR UPDATE SKIP LOCKED; 2 SELECT id FROM t WHERE k = 1 ORDER BY v LIMIT 1 FOR UPDATE SKIP LOCKED",
         "1 UPDATE t SET v = 99 WHERE v = 10; 2& SELECT id FROM t WHERE k = 1 AND v < 50 ORDER BY v LIMIT 1 FOR UPDATE; 1 COMMIT; 2&",
         "1 SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE; 1 UPDATE t SET v = 0 WHERE k > 1; 2& SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE; 1 COMMIT; 2&; 2 SELECT sum(v) FROM t",
+        "1 UPDATE t SET id = 7 WHERE v = 10; 2& UPDATE t SET v = v + 1 WHERE k = 1 AND u = 1 RETURNING id; 1 COMMIT; 2&; 1 INSERT INTO t VALUES (1, 1, 8, 8)",
+        "1 UPDATE t SET id = 7 WHERE v = 10; 1 UPDATE t SET id = 1 WHERE v = 20; 1 UPDATE t SET id = 2 WHERE v = 10; 2& SELECT id, v FROM t WHERE k = 1 ORDER BY id FOR UPDATE; 1 COMMIT; 2&",
+        "1 UPDATE t SET v = 11 WHERE v = 10; 1 UPDATE t SET id = 0 WHERE v = 20; 1 INSERT INTO t VALUES (1, 2, 9, 9); 2& DELETE FROM t WHERE k = 1; 1 COMMIT; 2&",
+        "1 UPDATE t SET id = 7 WHERE v = 10; 2& SELECT id FROM t WHERE v < 50 ORDER BY v LIMIT 2 FOR UPDATE; 1 COMMIT; 2&",
+        "1 UPDATE t SET k = k + 10; 2& UPDATE t SET v = v + 1; 1 COMMIT; 2&",
         "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",
         "1 UPDATE t SET v = 0; 2& UPDATE t SET v = v + 1; 1 SELECT 1 / (v - v) FROM t; 2&");
   }

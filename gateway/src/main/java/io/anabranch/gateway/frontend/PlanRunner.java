@@ -13,16 +13,21 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer
- * schema, or when a transaction of its own was lost.
+ * schema, at a newer instant, after a row has moved away from it, or when a transaction of its own
+ * was lost.
  */
 final class PlanRunner {
   private static final int TRIES = 8;
+
+  /** A row whose shard key keeps changing can slip past a statement many times in a row. */
+  private static final int TRIES_FOR_MOVED_ROWS = 50;
 
   private final Session session;
   private final Work work;
@@ -62,7 +67,11 @@ final class PlanRunner {
         session.cancellation().check();
       } catch (SqlException e) {
         boolean lost = alone && e.state() == SqlState.SERIALIZATION_FAILURE;
-        if (tries >= TRIES || !(lost || lostOwnInstant(e) || mayBeStale(e, plan))) {
+        boolean again =
+            StatementRequests.isRowMoved(e)
+                ? tries < TRIES_FOR_MOVED_ROWS
+                : tries < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
+        if (!again) {
           throw e;
         }
       }

@@ -22,6 +22,9 @@ import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.syntax.Query;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +34,8 @@ final class TableSelect {
   private static final long SHARD_SORT_ROWS = 10_000;
 
   private interface FirstRows {
-    RowSource open(Execution execution, long count);
+    /** Starts to read, and shows the listener the query that it sent. */
+    RowSource open(Execution execution, long count, Consumer<Result> started);
   }
 
   private final Planning planning;
@@ -71,25 +75,29 @@ final class TableSelect {
             : select.inOrder(values, order, locking);
     return execution -> {
       Paging.Page page = paging.page(execution);
-      return page.of(rows.open(execution, page.end()));
+      return page.of(rows.open(execution, page.end(), _ -> {}));
     };
   }
 
   private FirstRows inOrder(List<Expr> values, RowOrder order, Operation.Locking locking) {
     ShardStep scan = step(values, List.of(), locking);
     if (access.isOrdered()) {
-      return (execution, count) -> read(execution, scan, count, order);
+      return (execution, count, started) -> read(execution, scan, count, order, started);
     }
     planning.steps.add("Sort");
     ShardStep sorted = step(values, parts(values, order), locking);
     List<Type> types = values.stream().map(Expr::type).toList();
     boolean repeatable =
         values.stream().noneMatch(value -> Exprs.volatility(value) == Volatility.VOLATILE);
-    return (execution, count) ->
+    return (execution, count, started) ->
         count <= SHARD_SORT_ROWS && repeatable
-            ? read(execution, sorted, count, order)
+            ? read(execution, sorted, count, order, started)
             : Sorter.sort(
-                execution, read(execution, scan, Paging.ALL, RowOrder.NONE), types, order, count);
+                execution,
+                read(execution, scan, Paging.ALL, RowOrder.NONE, started),
+                types,
+                order,
+                count);
   }
 
   /**
@@ -115,16 +123,18 @@ final class TableSelect {
     int shardPart = table.primaryKey().columns().indexOf(table.shardKey());
     Type shardKeyType = table.column(table.shardKey()).type();
     planning.steps.add("Lock rows in turn");
-    return (execution, _) -> {
-      RowSource found = candidates.open(execution, Paging.ALL);
+    return (execution, _, _) -> {
+      var query = new AtomicReference<Result>();
+      RowSource found = candidates.open(execution, Paging.ALL, query::set);
       return found.feeding(() -> {
         for (List<Object> candidate = found.next(); candidate != null; candidate = found.next()) {
           List<Object> key = candidate.subList(values.size(), withKey.size());
           int shard = Sharding.shardOf(shardKeyType, key.get(shardPart), execution.shardCount());
-          try (Result locked =
-              lock.run(
-                  execution,
-                  Map.of(shard, lock.arguments(execution).withKeys(List.of(codec.encode(key)))))) {
+          Arguments one =
+              lock.arguments(execution)
+                  .withKeys(List.of(codec.encode(key)))
+                  .begun(Objects.requireNonNull(query.get()).foundOn(shard));
+          try (Result locked = lock.run(execution, Map.of(shard, one))) {
             List<Object> row = locked.streams().getFirst().next();
             if (row != null) {
               return row;
@@ -136,13 +146,15 @@ final class TableSelect {
     };
   }
 
-  private RowSource read(Execution execution, ShardStep step, long count, RowOrder order) {
+  private RowSource read(
+      Execution execution, ShardStep step, long count, RowOrder order, Consumer<Result> started) {
     Arguments arguments =
         count == Paging.ALL
             ? step.arguments(execution)
             : step.arguments(execution).withLimit(count);
-    return ShardStep.rows(
-        execution, step.run(execution, access.route(execution, arguments)), order);
+    Result result = step.run(execution, access.route(execution, arguments));
+    started.accept(result);
+    return ShardStep.rows(execution, result, order);
   }
 
   private ShardStep step(List<Expr> values, List<Index.Part> order, Operation.Locking locking) {

@@ -21,6 +21,7 @@ import io.anabranch.protocol.sql.StatementRequests.Committed;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Participant;
+import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Rewind;
 import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.StatementRequests.Rollback;
@@ -137,9 +138,11 @@ public final class Transaction {
     }
     var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
-    shards.forEach((shard, arguments) ->
-        requests.put(
-            shard, new Execute(step(shard, number), session.statement(plan, arguments), origin)));
+    withStart(plan, shards)
+        .forEach((shard, arguments) ->
+            requests.put(
+                shard,
+                new Execute(step(shard, number), session.statement(plan, arguments), origin)));
     var calls = new HashMap<Integer, CompletableFuture<Answer>>();
     // Other statements go shard by shard, so that two of them lock in one order and cannot
     // deadlock.
@@ -309,6 +312,23 @@ public final class Transaction {
     if (outcomeKnown) {
       cluster.slots().giveBack(id);
     }
+  }
+
+  /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
+  private Map<Integer, Arguments> withStart(Plan plan, Map<Integer, Arguments> shards) {
+    if (shards.size() <= 1 || plan.operation() instanceof Operation.Insert) {
+      return shards;
+    }
+    var started = new TreeMap<>(shards);
+    var calls = new TreeMap<Integer, CompletableFuture<Seen>>();
+    for (int shard : started.tailMap(started.firstKey(), false).keySet()) {
+      calls.put(shard, cluster.router().call(shard, new ReadSeen()));
+    }
+    calls.forEach((shard, call) -> {
+      var begun = new Arguments.Begun(cluster.await(call).logIndex(), false);
+      started.computeIfPresent(shard, (_, arguments) -> arguments.begun(begun));
+    });
+    return started;
   }
 
   private Result finish(

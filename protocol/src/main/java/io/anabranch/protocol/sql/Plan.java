@@ -52,6 +52,7 @@ public final class Plan {
         List.of(),
         List.of(KeyRange.ALL),
         List.of(),
-        Arguments.NO_LIMIT);
+        Arguments.NO_LIMIT,
+        null);
   }
 }

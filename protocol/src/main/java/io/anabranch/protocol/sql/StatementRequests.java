@@ -22,7 +22,24 @@ public final class StatementRequests {
   /** The position of a commit that wrote nothing. */
   public static final long NO_POSITION = -1;
 
+  private static final String ROW_MOVED =
+      "could not serialize access due to a concurrent change of a primary key";
+
   private StatementRequests() {}
+
+  /** Returns the error of a statement that has lost track of a row, and was undone. */
+  public static SqlException rowMoved() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        ROW_MOVED,
+        "Another transaction moved a row that the statement was about to lock.",
+        "Run the transaction again.");
+  }
+
+  /** Returns whether only the statement need run again, and not its transaction. */
+  public static boolean isRowMoved(SqlException error) {
+    return error.state() == SqlState.SERIALIZATION_FAILURE && ROW_MOVED.equals(error.getMessage());
+  }
 
   /** Returns the error of a query whose remaining pages are gone. */
   public static SqlException snapshotLost(int shard) {
@@ -85,8 +102,13 @@ public final class StatementRequests {
   public record Query(Step step, Statement statement, StampRequests.@Nullable ReadAt at)
       implements Request<Queried> {}
 
-  /** A query's first page, and a stamp that shows all that is in it. */
-  public record Queried(Reply reply, long stamp) {}
+  /**
+   * A query's first page.
+   *
+   * @param stamp a stamp that shows all that the query reads
+   * @param logIndex an index of the log through which the query shows every commit
+   */
+  public record Queried(Reply reply, long stamp, long logIndex) {}
 
   /** Reads a later page of a query, from the replica that gave the first, which is number 0. */
   public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {

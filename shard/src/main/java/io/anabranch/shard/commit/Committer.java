@@ -68,10 +68,12 @@ public final class Committer {
                       term.epochMillis()),
                   !staged && transaction.locks().size() <= SMALL_COMMIT_ROWS);
           boolean small = !staged && changes.size() <= SMALL_COMMIT_ROWS;
-          List<LockKey> passedOn = small ? passOnRows(transaction, changes) : List.of();
+          // Until a move is applied, the next writer could not tell it from a delete.
+          List<LockKey> passedOn =
+              small && transaction.moves().isEmpty() ? passOnRows(transaction, changes) : List.of();
           return applied.thenApply(position -> {
             passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
-            transactions.end(transaction);
+            transactions.committed(transaction);
             if (small) {
               pressure.record(term.nanos() - startNanos);
             }

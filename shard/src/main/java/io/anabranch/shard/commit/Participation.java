@@ -89,7 +89,13 @@ public final class Participation {
           term.propose(
                   new ShardCommand.Conclude(
                       id, request.commit(), term.epochMillis(), request.stamp()))
-              .thenRun(() -> transactions.end(transaction));
+              .thenRun(() -> {
+                if (request.commit()) {
+                  transactions.committed(transaction);
+                } else {
+                  transactions.end(transaction);
+                }
+              });
     } else {
       if (transaction != null && !request.commit()) {
         transactions.end(transaction);

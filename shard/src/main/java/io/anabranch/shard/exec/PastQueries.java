@@ -111,7 +111,8 @@ public final class PastQueries {
     // A transaction's own writes are always in the present schema.
     if (database.schema().version() > statement.schemaVersion()
         || (transaction != null && present.version() > statement.schemaVersion())) {
-      return CompletableFuture.completedFuture(new Queried(new Reply.Stale(present), at.stamp()));
+      return CompletableFuture.completedFuture(
+          new Queried(new Reply.Stale(present), at.stamp(), version.logIndex()));
     }
     if (database.schema().version() < statement.schemaVersion()) {
       throw StampRequests.tooOld(term.shard().shard());
@@ -145,7 +146,7 @@ public final class PastQueries {
       return queries
           .firstPage(
               query, compiled, transaction, new View(database, version::open, changes), store)
-          .thenApply(reply -> new Queried(reply, at.stamp()));
+          .thenApply(reply -> new Queried(reply, at.stamp(), version.logIndex()));
     }
   }
 

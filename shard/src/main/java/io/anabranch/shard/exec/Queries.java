@@ -35,9 +35,10 @@ public final class Queries {
 
   /** Reads the newest rows. */
   public CompletableFuture<Queried> query(Query query) {
+    long logIndex = term.shard().store().appliedIndex();
     return term.confirm()
         .thenCompose(_ -> run(query, false))
-        .thenApply(reply -> new Queried(reply, term.stamps().current()));
+        .thenApply(reply -> new Queried(reply, term.stamps().current(), logIndex));
   }
 
   private CompletableFuture<Reply> run(Query query, boolean waitedForPrepared) {

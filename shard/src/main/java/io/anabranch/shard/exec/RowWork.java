@@ -71,6 +71,14 @@ final class RowWork {
     return affected;
   }
 
+  boolean exists(Bytes key) {
+    return table.current(key) != null;
+  }
+
+  boolean matches(Bytes row) {
+    return plan.matches(frame.row(row));
+  }
+
   void refresh() {
     table.refresh();
   }
@@ -97,10 +105,7 @@ final class RowWork {
 
   private boolean change(Bytes key) {
     Bytes row = table.current(key);
-    if (row == null
-        || table.writtenInThisStep(key)
-        || !plan.matches(frame.row(row))
-        || !inIndexRanges(key, row)) {
+    if (row == null || table.writtenInThisStep(key) || !matches(row) || !inIndexRanges(key, row)) {
       return false;
     }
     table.lockRow(key);
@@ -127,13 +132,14 @@ final class RowWork {
 
   private void replace(Bytes key, Bytes before, Bytes assigned) {
     Bytes after = rules.complete(assigned);
-    if (!plan.assignsShardKey()
-        || rules.shardOf(after, shard.router().shardCount()) == shard.shard()) {
+    int home =
+        plan.assignsShardKey() ? rules.shardOf(after, shard.router().shardCount()) : shard.shard();
+    if (home == shard.shard()) {
       table.update(key, before, after);
     } else if (transaction.autocommit()) {
       throw SqlException.unsupported("moving a row to another shard outside a transaction");
     } else {
-      table.write(key, before, null);
+      table.depart(key, before, home);
       weigh(after.length());
       moved.add(after);
     }

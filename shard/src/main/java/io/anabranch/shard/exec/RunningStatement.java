@@ -46,6 +46,8 @@ final class RunningStatement implements ShardTransaction.Running {
   private @Nullable RowWork work;
   private Loop.@Nullable Timer lockTimer;
   private @Nullable BackgroundScan scan;
+  private @Nullable Candidates candidates;
+  private @Nullable Bytes awaitedItem;
   private List<Bytes> items = List.of();
   private UnaryOperator<Bytes> toPresentSchema = UnaryOperator.identity();
   private int next;
@@ -153,6 +155,13 @@ final class RunningStatement implements ShardTransaction.Running {
     after(
         transactions.preparedWrites(statement, compiled.plan().source()),
         _ -> {
+          candidates =
+              new Candidates(
+                  transactions.moveHistory(),
+                  statement.database(),
+                  table,
+                  arguments,
+                  term.shard().store().appliedIndex());
           if (arguments.ranges().isEmpty()
               && !(operation instanceof Operation.Select select && !select.order().isEmpty())) {
             take(
@@ -202,19 +211,41 @@ final class RunningStatement implements ShardTransaction.Running {
     if (scan != null && scan.hasMore() && !rows.satisfied()) {
       after(term.onLoop(scan.next()), slice -> take(slice.candidates()));
     } else {
+      requireNoneMissed(rows);
       finish(rows.result(misfits));
+    }
+  }
+
+  private void requireNoneMissed(RowWork rows) {
+    if (candidates != null && !rows.satisfied()) {
+      candidates.requireNoneMissed(
+          term.shard().shard(),
+          departed ->
+              departed.row() == null
+                  || departed.schemaVersion() != statement.schemaVersion()
+                  || rows.matches(departed.row()));
     }
   }
 
   /** Returns false if the statement now waits for a lock. */
   private boolean workOnItem(RowWork rows) {
     failingRow = inserts ? next : -1;
+    Bytes item =
+        candidates == null
+            ? toPresentSchema.apply(items.get(next))
+            : candidates.follow(items.get(next), rows::exists);
+    if (awaitedItem != null && !awaitedItem.equals(item)) {
+      // The lock that it waited for is on a key that the row has left.
+      transactions.locks().releaseLatest(transaction, locksBeforeItem);
+    }
+    awaitedItem = null;
     try {
-      if (!rows.apply(toPresentSchema.apply(items.get(next)))) {
+      if (item != null && !rows.apply(item)) {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
     } catch (LockTable.Busy busy) {
       if (!rows.skipsLockedRows()) {
+        awaitedItem = item;
         awaitLock(busy.key(), this::workOnItems);
         return false;
       }

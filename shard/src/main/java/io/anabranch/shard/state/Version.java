@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * those that were prepared already, which a reader must add once it knows their stamps.
  */
 public final class Version {
+  private final long logIndex;
   private final long firstStamp;
   private final Snapshot snapshot;
   private final Map<DatabaseId, Database> databases;
@@ -26,14 +27,20 @@ public final class Version {
   private int users = 1;
 
   Version(
+      long logIndex,
       long firstStamp,
       Snapshot snapshot,
       Map<DatabaseId, Database> databases,
       List<Undecided> undecided) {
+    this.logIndex = logIndex;
     this.firstStamp = firstStamp;
     this.snapshot = snapshot;
     this.databases = databases;
     this.undecided = undecided;
+  }
+
+  public long logIndex() {
+    return logIndex;
   }
 
   /** Returns the lowest stamp that it shows. */

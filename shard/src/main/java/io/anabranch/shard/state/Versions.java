@@ -116,7 +116,8 @@ public final class Versions {
               .findFirst()
               .orElse(byFirstStamp.firstEntry().getValue()));
     }
-    byFirstStamp.put(first, new Kept(new Version(first, snapshot, databases, undecided), last));
+    byFirstStamp.put(
+        first, new Kept(new Version(index, first, snapshot, databases, undecided), last));
     newestTakenAtIndex = index;
   }
 

@@ -51,6 +51,7 @@ public final class ShardTransaction {
   private final MemoryAccount memory = new MemoryAccount();
   private final WriteSet writes = new WriteSet(memory);
   private final HeldLocks locks = new HeldLocks(memory);
+  private final Moves moves = new Moves();
   private final Staging staging = new Staging();
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
@@ -110,6 +111,10 @@ public final class ShardTransaction {
 
   public HeldLocks locks() {
     return locks;
+  }
+
+  public Moves moves() {
+    return moves;
   }
 
   public Staging staging() {
@@ -191,6 +196,7 @@ public final class ShardTransaction {
     step = saved.step();
     restored = true;
     needsReplay = true;
+    moves.inherit();
     doom = saved.doom() == null ? null : saved.doom().error();
     lineage.inherit(saved.stepsByToken());
     tables.addAll(saved.tables());

@@ -154,6 +154,19 @@ public final class TableAccess {
     rules.uniqueValues(after).forEach(this::lockValue);
     write(key, before, null);
     write(newKey, null, after);
+    transaction.moves().add(step, new Moves.Rekeyed(table, key, newKey));
+  }
+
+  /** Deletes a locked row, which its caller will insert on another shard. */
+  public void depart(Bytes key, Bytes before, int toShard) {
+    boolean committedAsItIs = staged == null && transaction.writes().find(table, key) == null;
+    write(key, before, null);
+    long version = term.database(transaction.database()).schema().version();
+    transaction
+        .moves()
+        .add(
+            step,
+            new Moves.Departed(table, key, toShard, version, committedAsItIs ? before : null));
   }
 
   /** Replaces, makes or deletes a locked row. */

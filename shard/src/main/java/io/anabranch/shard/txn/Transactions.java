@@ -59,6 +59,7 @@ public final class Transactions {
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
   private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
   private final Refusals refusals = new Refusals();
+  private final MoveHistory moveHistory;
   private final Finished finished;
   private final CrossedSwaps crossedSwaps;
   private Runnable onLargeCommitEnded = () -> {};
@@ -71,6 +72,7 @@ public final class Transactions {
         new LockTable(term::later, stagedLocks, term.shard().scheduler().random().nextLong());
     this.stager = new Stager(term, locks, stagedLocks, compiler);
     this.saves = new Saves(term);
+    this.moveHistory = new MoveHistory(term.shard().store().appliedIndex());
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
@@ -80,6 +82,7 @@ public final class Transactions {
         .forEach((id, record) -> {
           ShardTransaction transaction = add(id, record.database(), false);
           transaction.logged();
+          transaction.moves().inherit();
           transaction.answers().answerPrepareWith(CompletableFuture.completedFuture(Done.DONE));
           prepared.add(transaction);
           stagedLocks.update(transaction, record.staged());
@@ -115,6 +118,10 @@ public final class Transactions {
 
   public UnappliedRows unapplied() {
     return unapplied;
+  }
+
+  public MoveHistory moveHistory() {
+    return moveHistory;
   }
 
   public Finished finished() {
@@ -220,6 +227,7 @@ public final class Transactions {
     locks.stopWaiting(transaction);
     if (step < transaction.step()) {
       transaction.writes().undoAfter(step);
+      transaction.moves().undoAfter(step);
       transaction.lineage().undoneAfter(step);
       saves.undoneAfter(transaction, step);
       stager.undoAfter(transaction, step);
@@ -259,6 +267,25 @@ public final class Transactions {
   /** Returns the error for a transaction that is not here. */
   public SqlException gone(TransactionId id) {
     return refusals.reasonFor(id);
+  }
+
+  /** Ends a transaction in the task that applied its commit. */
+  public void committed(ShardTransaction transaction) {
+    Moves moves = transaction.moves();
+    if (transaction.stage() != Stage.ENDED && !moves.isEmpty()) {
+      if (moves.isInherited()) {
+        // Any row that it deleted may have moved.
+        transaction.writes().changes().stream()
+            .filter(change -> change.after() == null)
+            .forEach(change -> moves.addUnlisted(change.table()));
+        StagedWrites staged = transaction.staging().writes();
+        if (staged != null) {
+          staged.tables().forEach(moves::addUnlisted);
+        }
+      }
+      moveHistory.add(term.shard().store().appliedIndex(), transaction.database(), moves);
+    }
+    end(transaction);
   }
 
   public void end(ShardTransaction transaction) {
@@ -487,6 +514,7 @@ public final class Transactions {
     }
     locks.releaseLatest(transaction, 0);
     locks.releaseUnstaged(transaction);
+    transaction.moves().undoAfter(0);
     transaction.writes().clear();
     transaction.forgetTables();
     transaction.memory().close();

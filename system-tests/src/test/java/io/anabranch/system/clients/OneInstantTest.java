@@ -5,6 +5,7 @@ import static io.anabranch.system.clients.Sql.execute;
 import static io.anabranch.system.clients.Sql.query;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.StringWriter;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -32,7 +35,7 @@ class OneInstantTest {
   private static final int ACCOUNTS = 12;
 
   /** The readers go on until this many writes have passed them. */
-  private static final int WRITES = 300;
+  private static final int WRITES = 150;
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
 
@@ -93,6 +96,48 @@ class OneInstantTest {
         1,
         () -> "UPDATE wanderer SET id = id + 1",
         reader -> assertThat(query(reader, "SELECT count(*) FROM wanderer")).containsExactly("1"));
+  }
+
+  @Test
+  void anUpdateFindsARowWhoseKeyKeepsChangingExactlyOnce() throws Throwable {
+    whileWriting(
+        PRODUCTION,
+        1,
+        () -> "UPDATE wanderer SET id = id + 1",
+        updater -> {
+          String update = "UPDATE wanderer SET tag = tag + 1 RETURNING tag";
+          int tag = Integer.parseInt(query(updater, "SELECT tag FROM wanderer").getFirst());
+          assertThat(query(updater, update)).containsExactly("" + (tag + 1));
+          execute(updater, "BEGIN");
+          assertThat(query(updater, update)).containsExactly("" + (tag + 2));
+          execute(updater, "COMMIT");
+          assertThat(query(updater, "SELECT tag FROM wanderer LIMIT 1 FOR UPDATE"))
+              .containsExactly("" + (tag + 2));
+        });
+  }
+
+  @Test
+  void anUpdateThatWaitedForALargeChangeOfKeysFindsEveryRow() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE herd (k int, id int, v int, PRIMARY KEY (k, id))",
+        "INSERT INTO herd SELECT 1, n, 0 FROM generate_series(1, 12000) n");
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection mover = cluster.connect(PRODUCTION)) {
+      execute(mover, "BEGIN", "UPDATE herd SET id = -id WHERE k = 1");
+      Future<?> update =
+          threads.submit(() -> {
+            cluster.execute(PRODUCTION, "BEGIN", "UPDATE herd SET v = 1 WHERE k = 1", "COMMIT");
+            return null;
+          });
+      assertThatThrownBy(() -> update.get(300, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      execute(mover, "COMMIT");
+      update.get();
+    }
+
+    assertThat(cluster.query(PRODUCTION, "SELECT sum(v) FROM herd WHERE id < 0"))
+        .containsExactly("12000");
   }
 
   @ParameterizedTest

@@ -1,0 +1,84 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Arguments.Begun;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.shard.txn.MoveHistory;
+import io.anabranch.shard.txn.Moves.Departed;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps track of the rows that a statement means to lock, while other transactions change their
+ * primary keys. Where it cannot, it fails the statement, and the gateway starts that again.
+ */
+final class Candidates {
+  private final MoveHistory history;
+  private final DatabaseId database;
+  private final TableId table;
+  private final @Nullable Begun begun;
+  private final boolean namesOneKey;
+  private final long foundAtIndex;
+
+  /** Starts with the rows as they are at a log index. */
+  Candidates(
+      MoveHistory history, DatabaseId database, TableId table, Arguments arguments, long index) {
+    this.history = history;
+    this.database = database;
+    this.table = table;
+    this.begun = arguments.begun();
+    this.namesOneKey = arguments.keys().size() == 1;
+    this.foundAtIndex = index;
+  }
+
+  /** Returns the key that a candidate has now, or null if the statement must leave it alone. */
+  @Nullable Bytes follow(Bytes key, Predicate<Bytes> exists) {
+    if (begun != null && begun.foundKeys()) {
+      return exists.test(key) ? key : followFoundEarlier(key, begun.logIndex());
+    }
+    // Under any other key the row would no longer meet the condition.
+    if (namesOneKey) {
+      return key;
+    }
+    return fateSince(foundAtIndex, key) instanceof MoveHistory.At(Bytes now) ? now : null;
+  }
+
+  /**
+   * Fails if a row that the statement wants has gone to a shard that the statement has passed. One
+   * that went to a later shard will be found there.
+   */
+  void requireNoneMissed(int shard, Predicate<Departed> wanted) {
+    if (begun != null && !begun.foundKeys()) {
+      requireHistorySince(begun.logIndex());
+      if (history.anyDepartedSince(
+          begun.logIndex(),
+          database,
+          table,
+          departed -> departed.toShard() < shard && wanted.test(departed))) {
+        throw StatementRequests.rowMoved();
+      }
+    }
+  }
+
+  private @Nullable Bytes followFoundEarlier(Bytes key, long index) {
+    MoveHistory.Fate fate = fateSince(index, key);
+    if (fate == MoveHistory.Gone.DEPARTED) {
+      throw StatementRequests.rowMoved();
+    }
+    return fate instanceof MoveHistory.At(Bytes now) ? now : null;
+  }
+
+  private MoveHistory.Fate fateSince(long index, Bytes key) {
+    requireHistorySince(index);
+    return history.fateSince(index, database, table, key);
+  }
+
+  private void requireHistorySince(long index) {
+    if (!history.isCompleteSince(index, database, table)) {
+      throw StatementRequests.rowMoved();
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.anabranch.shard.txn;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.txn.MoveHistory.At;
+import io.anabranch.shard.txn.MoveHistory.Fate;
+import io.anabranch.shard.txn.MoveHistory.Gone;
+import io.anabranch.shard.txn.Moves.Departed;
+import io.anabranch.shard.txn.Moves.Move;
+import io.anabranch.shard.txn.Moves.Rekeyed;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Commits moves at chosen log indexes, and asks where rows have gone since. */
+class MoveHistoryTest {
+  private static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
+  private static final TableId TABLE = new TableId(1);
+  private static final TableId OTHER_TABLE = new TableId(2);
+  private static final long START = 10;
+
+  private final MoveHistory history = new MoveHistory(START);
+
+  @Test
+  void aRowIsFollowedThroughTheCommitsAfterItWasFound() {
+    commit(11, rekeyed("a", "b"));
+    commit(12, rekeyed("b", "c"));
+
+    assertThat(fate(10, "a")).isEqualTo(at("c"));
+    assertThat(fate(11, "b")).isEqualTo(at("c"));
+    assertThat(fate(11, "a")).isEqualTo(at("a"));
+    assertThat(history.fateSince(10, DATABASE, OTHER_TABLE, Bytes.utf8("a"))).isEqualTo(at("a"));
+  }
+
+  @Test
+  void twoRowsThatTradeKeysAreToldApart() {
+    commit(11, rekeyed("a", "spare"), rekeyed("b", "a"), rekeyed("spare", "b"));
+
+    assertThat(fate(10, "a")).isEqualTo(at("b"));
+    assertThat(fate(10, "b")).isEqualTo(at("a"));
+  }
+
+  @Test
+  void aRowWhoseKeyAnotherTookWasDeleted() {
+    commit(11, rekeyed("a", "b"));
+
+    assertThat(fate(10, "b")).isEqualTo(Gone.DELETED);
+  }
+
+  @Test
+  void aDepartureIsFoundByKeyAndByTable() {
+    commit(11, rekeyed("a", "b"), new Departed(TABLE, Bytes.utf8("b"), 0, 1, null));
+
+    assertThat(fate(10, "a")).isEqualTo(Gone.DEPARTED);
+    assertThat(history.anyDepartedSince(10, DATABASE, TABLE, _ -> true)).isTrue();
+    assertThat(history.anyDepartedSince(11, DATABASE, TABLE, _ -> true)).isFalse();
+    assertThat(history.anyDepartedSince(10, DATABASE, OTHER_TABLE, _ -> true)).isFalse();
+  }
+
+  @Test
+  void aMoveThatWasUndoneIsNotCommitted() {
+    var moves = new Moves();
+    moves.add(1, rekeyed("a", "b"));
+    moves.add(2, rekeyed("b", "c"));
+    moves.undoAfter(1);
+    history.add(11, DATABASE, moves);
+
+    assertThat(fate(10, "a")).isEqualTo(at("b"));
+  }
+
+  @Test
+  void nothingIsKnownFromBeforeTheTerm() {
+    assertThat(history.isCompleteSince(START - 1, DATABASE, TABLE)).isFalse();
+    assertThat(history.isCompleteSince(START, DATABASE, TABLE)).isTrue();
+  }
+
+  @Test
+  void aCommitOfTooManyMovesLeavesAGapInItsTableOnly() {
+    commit(
+        11,
+        IntStream.rangeClosed(0, Moves.MAX_LISTED)
+            .mapToObj(row -> rekeyed("old" + row, "new" + row))
+            .toArray(Move[]::new));
+
+    assertThat(history.isCompleteSince(10, DATABASE, TABLE)).isFalse();
+    assertThat(history.isCompleteSince(11, DATABASE, TABLE)).isTrue();
+    assertThat(history.isCompleteSince(10, DATABASE, OTHER_TABLE)).isTrue();
+  }
+
+  @Test
+  void theOldestMovesAreForgottenAndSaidToBe() {
+    String padding = "x".repeat((int) MoveHistory.MAX_BYTES / 10);
+    for (int step = 1; step <= 10; step++) {
+      commit(START + step, rekeyed(padding + step, padding + (step + 1)));
+    }
+
+    assertThat(history.isCompleteSince(START, DATABASE, TABLE)).isFalse();
+    assertThat(history.isCompleteSince(START + 7, DATABASE, TABLE)).isTrue();
+    assertThat(fate(START + 7, padding + 8)).isEqualTo(at(padding + 11));
+  }
+
+  private void commit(long index, Move... made) {
+    var moves = new Moves();
+    List.of(made).forEach(move -> moves.add(1, move));
+    history.add(index, DATABASE, moves);
+  }
+
+  private Fate fate(long index, String key) {
+    return history.fateSince(index, DATABASE, TABLE, Bytes.utf8(key));
+  }
+
+  private static Fate at(String key) {
+    return new At(Bytes.utf8(key));
+  }
+
+  private static Move rekeyed(String from, String to) {
+    return new Rekeyed(TABLE, Bytes.utf8(from), Bytes.utf8(to));
+  }
+}
