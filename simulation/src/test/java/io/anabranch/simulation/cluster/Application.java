@@ -55,6 +55,12 @@ final class Application {
     for (int left = world.pick(List.of(0, 0, 1, 2)); left > 0; left--) {
       user(connection -> auditor.audit(connection.sql));
     }
+    if (world.chance(0.15)) {
+      var wanderer = new Wanderer(world, client);
+      for (int i = 0; i < 3; i++) {
+        user(connection -> wanderer.chase(connection.sql), 60, Duration.ofMillis(50));
+      }
+    }
     if (world.chance(0.5)) {
       user(this::writeMisfit);
     } else if (world.chance(0.7)) {

@@ -34,6 +34,7 @@ class ClusterSimulationTest {
         "cross-shard commit",
         "read of several shards",
         "subqueries",
+        "moving row",
         "repeatable read",
         "paused branch",
         "merge after an aborted swap",
