@@ -1,6 +1,5 @@
 package io.anabranch.shard.state;
 
-import com.google.common.collect.Maps;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
@@ -12,8 +11,8 @@ import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -79,13 +78,10 @@ public final class Applier {
 
   private void advance(Store store, Batch batch, long index, long stamp) {
     if (stamp > state.stamp()) {
+      var databases = new HashMap<>(role.databases());
+      databases.replaceAll(state::withUndrained);
       versions.take(
-          index,
-          state.stamp(),
-          stamp - 1,
-          store.snapshot(),
-          Map.copyOf(Maps.transformEntries(role.databases(), state::withUndrained)),
-          state.prepared().all());
+          index, state.stamp(), stamp - 1, store.snapshot(), databases, state.prepared().all());
       state.setStamp(batch, stamp);
     }
   }
