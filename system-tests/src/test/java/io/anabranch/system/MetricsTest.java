@@ -4,14 +4,7 @@ import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.anabranch.api.config.ClusterConfig;
-import io.anabranch.api.config.NodeConfig;
-import io.anabranch.base.Secrets;
 import io.anabranch.testkit.cluster.TestCluster;
-import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,8 +37,7 @@ class MetricsTest {
           .atMost(Duration.ofMinutes(1))
           .pollInterval(Duration.ofSeconds(1))
           .untilAsserted(() -> {
-            String metrics =
-                scrape(ClusterConfig.read(cluster.folder().resolve(ClusterConfig.FILE_NAME)));
+            String metrics = cluster.metrics();
             assertThat(names)
                 .isNotEmpty()
                 .filteredOn(name -> !metrics.contains("\n" + name + "{"))
@@ -55,22 +47,5 @@ class MetricsTest {
                 .containsPattern("anabranch_log_newest_position\\{.*} [1-9]");
           });
     }
-  }
-
-  private static String scrape(ClusterConfig config) throws IOException, InterruptedException {
-    String bearer = "Bearer " + Secrets.read(config.credentials().resolve("monitor.token"));
-    var all = new StringBuilder();
-    try (var http = HttpClient.newHttpClient()) {
-      for (NodeConfig node : config.nodes()) {
-        all.append(
-            http.send(
-                    HttpRequest.newBuilder(node.monitorUrl().resolve("/metrics"))
-                        .header("Authorization", bearer)
-                        .build(),
-                    HttpResponse.BodyHandlers.ofString())
-                .body());
-      }
-    }
-    return all.toString();
   }
 }

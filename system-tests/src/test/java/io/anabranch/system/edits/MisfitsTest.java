@@ -30,12 +30,12 @@ class MisfitsTest {
 
   @BeforeEach
   void createBranch() throws SQLException {
-    production = new Session(cluster.connect(TestCluster.PRODUCTION));
+    production = new Session(cluster, TestCluster.PRODUCTION);
     production.execute(
         sql("CREATE TABLE @ (k int, id int, v text, PRIMARY KEY (k, id))"),
         sql("INSERT INTO @ VALUES (1, 1, '7'), (2, 2, '8')"));
     cluster.ok("branch", "create", name);
-    branch = new Session(cluster.connect(name));
+    branch = new Session(cluster, name);
   }
 
   @AfterEach

@@ -44,7 +44,7 @@ final class Model implements AutoCloseable {
     this.cluster = cluster;
     this.oracle = oracle;
     this.control = new Control(cluster);
-    this.production = new Session(cluster.connect(TestCluster.PRODUCTION));
+    this.production = new Session(cluster, TestCluster.PRODUCTION);
   }
 
   Schema productionSchema() {
@@ -79,7 +79,7 @@ final class Model implements AutoCloseable {
 
   void createBranch() throws SQLException {
     control.create(BRANCH);
-    branch = new Session(cluster.connect(BRANCH));
+    branch = new Session(cluster, BRANCH);
     startOver();
   }
 

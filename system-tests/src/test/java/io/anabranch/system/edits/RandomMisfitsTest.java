@@ -68,7 +68,7 @@ class RandomMisfitsTest {
   void start() throws Exception {
     cluster = TestCluster.start(2, Integer.getInteger("anabranch.replicas", 1));
     control = new Control(cluster);
-    production = new Session(cluster.connect(TestCluster.PRODUCTION));
+    production = new Session(cluster, TestCluster.PRODUCTION);
   }
 
   @AfterEach
@@ -106,7 +106,7 @@ class RandomMisfitsTest {
 
   private void createBranch() throws SQLException {
     control.create(BRANCH);
-    branch = new Session(cluster.connect(BRANCH));
+    branch = new Session(cluster, BRANCH);
     own = new StoredRows(new HashMap<>());
     hidden.clear();
     anchorAt(SchemaChange.NONE);
@@ -203,7 +203,7 @@ class RandomMisfitsTest {
   private void mergeAnother() throws SQLException {
     control.create("other");
     TrackedSchema other = productionSchema.fork();
-    try (var session = new Session(cluster.connect("other"))) {
+    try (var session = new Session(cluster, "other")) {
       for (int edits = 1 + random.below(3); edits > 0; edits--) {
         String sql = random.edit(other.schema());
         if (attempt(session, "other", sql)) {

@@ -1,10 +1,12 @@
 package io.anabranch.system.edits;
 
+import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 
 /** A connection to Anabranch or to PostgreSQL, whose answers can be compared. */
 final class Session implements AutoCloseable {
@@ -14,8 +16,26 @@ final class Session implements AutoCloseable {
 
   private final Connection connection;
 
+  /** Gives something that differs once any shard has held an election. */
+  private final Callable<?> terms;
+
   Session(Connection connection) {
     this.connection = connection;
+    this.terms = List::of;
+  }
+
+  /** Connects to a cluster, which may replace a leader that a busy machine starves. */
+  Session(TestCluster cluster, String database) throws SQLException {
+    this.connection = cluster.connect(database);
+    String label =
+        "cluster=\"%s\"".formatted(database.equals(TestCluster.PRODUCTION) ? database : "branch");
+    this.terms =
+        () ->
+            cluster
+                .metrics()
+                .lines()
+                .filter(line -> line.startsWith("anabranch_replica_term{") && line.contains(label))
+                .toList();
   }
 
   /** Returns the statement's SQLSTATE. */
@@ -34,16 +54,27 @@ final class Session implements AutoCloseable {
     }
   }
 
-  /** Several statements in one string are a transaction, which a starved leader takes with it. */
+  /**
+   * Several statements in one string are a transaction, which a leader takes with it. They are run
+   * again only if an election was seen while they ran.
+   */
   private void execute(String sql, int tries) {
+    Object termsBefore = tries > 1 ? terms() : null;
     try (var statement = connection.createStatement()) {
       statement.execute(sql);
     } catch (SQLException e) {
-      boolean lost = "40001".equals(e.getSQLState()) && e.toString().contains("a shard lost it");
-      if (!lost || tries == 1) {
+      if (!"40001".equals(e.getSQLState()) || termsBefore == null || termsBefore.equals(terms())) {
         throw new AssertionError(sql + " gave " + e.getSQLState(), e);
       }
       execute(sql, tries - 1);
+    }
+  }
+
+  private Object terms() {
+    try {
+      return terms.call();
+    } catch (Exception e) {
+      throw new AssertionError("the terms could not be read", e);
     }
   }
 

@@ -3,11 +3,17 @@ package io.anabranch.testkit.cluster;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Secrets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -174,6 +180,25 @@ public final class TestCluster implements AutoCloseable {
 
   public List<NodeStatus> nodes() {
     return ok("status").get("nodes").valueStream().map(NodeStatus::of).toList();
+  }
+
+  /** Returns the metrics of every node, all of which must be running. */
+  public String metrics() throws IOException, InterruptedException {
+    ClusterConfig config = ClusterConfig.read(folder.resolve(ClusterConfig.FILE_NAME));
+    String bearer = "Bearer " + Secrets.read(config.credentials().resolve("monitor.token"));
+    var all = new StringBuilder();
+    try (var http = HttpClient.newHttpClient()) {
+      for (NodeConfig node : config.nodes()) {
+        all.append(
+            http.send(
+                    HttpRequest.newBuilder(node.monitorUrl().resolve("/metrics"))
+                        .header("Authorization", bearer)
+                        .build(),
+                    HttpResponse.BodyHandlers.ofString())
+                .body());
+      }
+    }
+    return all.toString();
   }
 
   /** Waits for a leader. The cluster is production, branch, or control with shard 0. */
