@@ -19,37 +19,45 @@ import java.util.stream.Stream;
 public final class SqlPrinter {
   private SqlPrinter() {}
 
-  /**
-   * Returns a script that creates every table and index. PostgreSQL knows no shard key, so an
-   * unusual one is in a comment.
-   */
+  /** Returns a script that creates every table and index, on PostgreSQL as on Anabranch. */
   public static String schema(Schema schema) {
-    return schema.tables().stream()
-        .map(table -> {
-          String note =
-              shardKeyClause(table)
-                  .map(clause ->
-                      "-- On Anabranch, create this table " + clause.replaceAll("\\R", " ") + "\n")
-                  .orElse("");
-          return note
-              + statements(table, "").stream()
-                  .map(statement -> statement + ";\n")
-                  .collect(Collectors.joining());
-        })
-        .collect(Collectors.joining("\n"));
+    return schema.tables().stream().map(SqlPrinter::script).collect(Collectors.joining("\n"));
+  }
+
+  /**
+   * PostgreSQL refuses {@code WITH (shard_key = ...)}. But a table's shard key is the first column
+   * of its first primary key, so an unusual one is given by a key that is then replaced.
+   */
+  private static String script(Table table) {
+    if (shardKeyClause(table).isEmpty()) {
+      return lines(statements(table, primaryKey(table), ""));
+    }
+    String name = table.primaryKey().name();
+    List<String> statements =
+        statements(table, primaryKey(name, List.of(table.column(table.shardKey()))), "");
+    statements.add(
+        1,
+        "-- That key chose the shard key, which this one keeps.\nALTER TABLE %s DROP CONSTRAINT %s, ADD %s"
+            .formatted(identifier(table.name()), identifier(name), primaryKey(table)));
+    return lines(statements);
+  }
+
+  private static String lines(List<String> statements) {
+    return statements.stream().map(statement -> statement + ";\n").collect(Collectors.joining());
   }
 
   /** Returns the statements that create a table and its indexes on Anabranch. */
   public static List<String> createTable(Table table) {
-    return statements(table, shardKeyClause(table).map(clause -> " " + clause).orElse(""));
+    return statements(
+        table, primaryKey(table), shardKeyClause(table).map(clause -> " " + clause).orElse(""));
   }
 
-  private static List<String> statements(Table table, String options) {
+  private static List<String> statements(Table table, String key, String options) {
     String name = identifier(table.name());
     Stream<String> elements =
         Stream.of(
                 table.columns().stream().map(column -> column(table, column)),
-                Stream.of(primaryKey(table)),
+                Stream.of(key),
                 table.checks().stream().map(check -> check(table, check)))
             .flatMap(part -> part);
     List<String> statements = new ArrayList<>();
@@ -125,16 +133,22 @@ public final class SqlPrinter {
   }
 
   public static String primaryKey(Table table) {
+    return primaryKey(table.primaryKey().name(), table.keyColumns());
+  }
+
+  private static String primaryKey(String name, List<Column> columns) {
     return constraint(
-        table.primaryKey().name(),
+        name,
         "PRIMARY KEY "
-            + table.keyColumns().stream()
+            + columns.stream()
                 .map(column -> identifier(column.name()))
                 .collect(Collectors.joining(", ", "(", ")")));
   }
 
   public static String check(Table table, Check check) {
-    return constraint(check.name(), "CHECK (" + expression(check.condition(), table) + ")");
+    return constraint(
+        check.name(),
+        "CHECK (" + expression(Unpinning.withZonesNamed(check.condition()), table) + ")");
   }
 
   /** Returns a unique constraint's clause, or the CREATE INDEX of any other index. */

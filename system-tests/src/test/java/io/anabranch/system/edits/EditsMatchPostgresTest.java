@@ -99,6 +99,8 @@ class EditsMatchPostgresTest {
         "ALTER TABLE t ALTER V TYPE int",
         "ALTER TABLE t ALTER v TYPE int USING v::int",
         "ALTER TABLE t ALTER at TYPE timestamptz",
+        "ALTER TABLE t ADD d date, ADD CHECK (at::date <> d AND at > d); ALTER TABLE t ALTER at TYPE timestamptz",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (s, k), ADD UNIQUE (v, k)",
         "ALTER TABLE t ADD x int, ALTER x TYPE bigint",
         "ALTER TABLE t ADD x date DEFAULT '13'",
         "ALTER TABLE t ADD x timestamp DEFAULT '12'",
@@ -229,6 +231,11 @@ class EditsMatchPostgresTest {
     List<String> expected = oracle.outline();
     oracle.fresh("printed").execute(SqlPrinter.schema(ours));
     assertThat(oracle.outline()).as(this::story).containsExactlyInAnyOrderElementsOf(expected);
+    TrackedSchema loaded = new TrackedSchema();
+    loaded.apply(SqlPrinter.schema(ours));
+    assertThat(loaded.schema().tables().stream().map(SqlPrinter::createTable))
+        .as(this::story)
+        .containsExactlyElementsOf(ours.tables().stream().map(SqlPrinter::createTable).toList());
   }
 
   private void assertSameRows(Schema schema, StoredRows rows) {
