@@ -43,7 +43,7 @@ final class ColumnMerge {
     Column theirs = branch.table().column(id);
     if (!production.agreesWith(branch, id)
         || (ours.generated() == null) != (theirs.generated() == null)
-        || !ours.withGenerated(null).equals(theirs.withGenerated(null))) {
+        || !Expressions.sameDefinition(ours.withGenerated(null), theirs.withGenerated(null))) {
       throw Clash.addedTwice();
     }
     return ours;
@@ -61,7 +61,9 @@ final class ColumnMerge {
     Side converter = branch.converts(id) ? branch : production;
     Column converted = converter.table().column(id);
     boolean generated = ours.generated() != null && theirs.generated() != null;
-    if (!generated && converter.converts(id) && converted.generated() != null) {
+    if (!generated
+        && production.converts(id) != branch.converts(id)
+        && converted.generated() != null) {
       throw new Clash(
           "One side changed its type, and the other dropped its generation expression.",
           Clash.START_AGAIN);
@@ -82,19 +84,29 @@ final class ColumnMerge {
   }
 
   private @Nullable Expr defaultValue(Column base, Column converted) {
-    List<Optional<Expr>> chosen =
+    List<Column> chosen =
         Stream.of(production, branch)
-            .filter(side -> Expressions.changesDefault(base, side.table().column(base.id())))
-            .map(side -> newDefault(side, converted))
-            .distinct()
+            .filter(side -> setsDefault(base, side.table().column(base.id())))
+            .map(side -> converted.withDefault(newDefault(side, converted)))
             .toList();
-    if (chosen.size() > 1) {
+    if (chosen.isEmpty()) {
+      return converted.defaultValue();
+    }
+    if (!Expressions.sameDefinition(chosen.getFirst(), chosen.getLast())) {
       throw Clash.bothChanged("default");
     }
-    return chosen.isEmpty() ? converted.defaultValue() : chosen.getFirst().orElse(null);
+    return chosen.getLast().defaultValue();
   }
 
-  private Optional<Expr> newDefault(Side side, Column converted) {
+  /** A serial column's counter is its default, so to lose it is to change that. */
+  private static boolean setsDefault(Column before, Column after) {
+    return Expressions.changesDefault(before, after)
+        || (before.identity() != null
+            && before.identity().kind() == Column.Identity.Kind.SERIAL
+            && after.identity() == null);
+  }
+
+  private @Nullable Expr newDefault(Side side, Column converted) {
     ColumnId id = converted.id();
     Side other = side.isProduction() ? branch : production;
     Column column = side.table().column(id);
@@ -104,6 +116,6 @@ final class ColumnMerge {
               .formatted(other.label()),
           Clash.START_AGAIN);
     }
-    return Optional.ofNullable(Retyping.defaultOf(column, converted.type()));
+    return Retyping.defaultOf(column, converted.type());
   }
 }

@@ -8,6 +8,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.ArrayList;
@@ -162,8 +163,7 @@ final class ColumnScript {
   private void add(Column column) {
     Expr value = Expressions.asWritten(value(column));
     Expr none = Exprs.constant(column.type(), null);
-    if (column.generated() != null
-        || Expressions.alike(value, Objects.requireNonNullElse(column.defaultValue(), none))) {
+    if (column.generated() != null || Expressions.alike(value, Retyping.valueOfDefault(column))) {
       action(column, "ADD COLUMN " + SqlPrinter.column(after, column));
     } else if (Exprs.columns(value).isEmpty()) {
       action(

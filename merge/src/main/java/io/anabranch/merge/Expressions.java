@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Retyping;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ final class Expressions {
             switch (node) {
               case Expr.Pinned pinned -> pinned.operand();
               case Expr.Seeded seeded -> seeded.operand();
+              case Expr.Cast cast when Retyping.isIdle(cast) -> cast.operand();
               case Expr.Cast cast when !cast.type().isText() || cast.type().length() < 0 ->
                   new Expr.Cast(cast.type(), cast.operand(), false);
               default -> node;
@@ -38,12 +40,36 @@ final class Expressions {
    * Returns whether two values for existing rows are the same, which also takes the same time zone.
    */
   static boolean sameValues(Expr first, Expr second) {
-    return alike(first, second) && zones(first).equals(zones(second));
+    return alike(first, second) && zonesOverColumns(first).equals(zonesOverColumns(second));
+  }
+
+  /** Returns whether two columns are defined alike, however their defaults were written. */
+  static boolean sameDefinition(Column first, Column second) {
+    return plain(first).equals(plain(second));
+  }
+
+  private static Column plain(Column column) {
+    return withPlainDefault(column)
+        .withGenerated(column.generated() == null ? null : asWritten(column.generated()));
+  }
+
+  /** Returns a column whose default is just the value that it gives. */
+  static Column withPlainDefault(Column column) {
+    return column.defaultValue() == null
+        ? column
+        : column.withDefault(Retyping.valueOfDefault(column));
   }
 
   /** Returns the time zones in which a value is computed from a row's columns. */
+  static List<String> zonesOverColumns(Expr expr) {
+    return Exprs.columns(asWritten(expr)).isEmpty() ? List.of() : zones(expr);
+  }
+
+  /** Returns the time zones in which a value is computed. The present instant has none. */
   static List<String> zones(Expr expr) {
-    if (Exprs.columns(asWritten(expr)).isEmpty()) {
+    if (asWritten(expr) instanceof Expr.Call call
+        && call.arguments().isEmpty()
+        && call.type().kind() == Type.Kind.TIMESTAMPTZ) {
       return List.of();
     }
     return Exprs.walk(expr)

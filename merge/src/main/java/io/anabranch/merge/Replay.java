@@ -1,67 +1,141 @@
 package io.anabranch.merge;
 
+import com.google.common.collect.Maps;
+import io.anabranch.model.change.ColumnLineage;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Retyping;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
- * Restates a value that its author wrote over the base's columns, over the columns that the other
- * side has now.
+ * Repeats one side's fills on the other side's table, as PostgreSQL would run its statements there.
+ * Fills that both sides made are left out, and whatever reads their results reads the target's
+ * column, which may have been written since.
  */
 final class Replay {
   private final Side target;
   private final Side author;
-  private final Map<ColumnId, Expr> widened = new HashMap<>();
+  private final ColumnLineage.Builder replayed = new ColumnLineage.Builder();
+
+  /** The version here of each of the author's that has been repeated. */
+  private final Map<ColumnId, Expr.ColumnRef> versions = new HashMap<>();
+
+  private final Set<ColumnId> failed = new HashSet<>();
 
   Replay(Side target, Side author) {
     this.target = target;
     this.author = author;
   }
 
-  Expr of(Column column) {
-    return Retyping.rebindAssigned(restate(author.value(column.id())), widened, column);
-  }
-
-  private Expr restate(Expr node) {
-    return computedAlready(node)
-        .orElseGet(() ->
-            node instanceof Expr.ColumnRef reference
-                ? read(reference)
-                : Exprs.mapChildren(node, this::restate));
-  }
-
-  private Expr read(Expr.ColumnRef reference) {
-    ColumnId id = reference.column();
-    if (!target.has(id)) {
-      throw target.dropped(id);
-    }
-    if (target.rewrites(id)) {
-      throw target.rewrote(id);
-    }
-    if (target.converts(id)) {
-      widened.put(id, target.table().column(id).reference());
-    }
-    return reference;
-  }
-
   /**
-   * Where both sides made the same edit and the author built on it, the target holds that part in a
-   * column. The column may have been written since, so it is used only when the part's own inputs
-   * are gone.
+   * Returns the change from the target's table to the merged one, or nothing after a conflict.
+   *
+   * @param attempt runs the work for one column, and notes a conflict if that fails
    */
-  private Optional<Expr> computedAlready(Expr node) {
-    if (Exprs.columns(node).stream().allMatch(id -> target.has(id) && !target.rewrites(id))) {
+  Optional<SchemaChange> to(Table merged, BiConsumer<ColumnId, Runnable> attempt) {
+    ColumnLineage lineage = author.lineage();
+    List<ColumnId> wanted =
+        merged.columns().stream()
+            .filter(column -> column.generated() == null || !target.has(column.id()))
+            .map(Column::id)
+            .toList();
+    Set<ColumnId> needed = lineage.sources(wanted, this::targetHas);
+    for (int index = 0; index < lineage.fills().size(); index++) {
+      ColumnLineage.Fill fill = lineage.fills().get(index);
+      ColumnId version = ColumnLineage.versionOf(index);
+      ColumnId column = fill.column().id();
+      if (!needed.contains(column) || failed.contains(column)) {
+        continue;
+      }
+      // A fill that reads a failed one would only repeat its conflict.
+      if (Exprs.columns(fill.value()).stream().map(lineage::columnOf).noneMatch(failed::contains)) {
+        attempt.accept(column, () -> versions.put(version, repeat(fill)));
+      }
+      if (!versions.containsKey(version)) {
+        failed.add(column);
+      }
+    }
+    if (!failed.isEmpty()) {
       return Optional.empty();
     }
-    return target.table().columns().stream()
-        .filter(column ->
-            target.agreesWith(author, column.id()) && node.equals(author.value(column.id())))
-        .findFirst()
-        .map(Column::reference);
+    merged.columns().stream().filter(this::isStale).forEach(replayed::generate);
+    return Optional.of(
+        SchemaChange.of(
+            target.changeTo(merged, replayed.mapping(target.table(), merged)),
+            replayed.build(lineage.flattened(), merged)));
+  }
+
+  /** Returns whether the target's column is the merged one as it stands. */
+  private boolean targetHas(ColumnId column) {
+    return target.has(column) && author.has(column) && target.addsOrConverts(column);
+  }
+
+  private boolean isStale(Column column) {
+    Expr generated = column.generated();
+    return generated != null
+        && target
+            .table()
+            .findColumn(column.id())
+            .filter(own -> replayed.net(replayed.now(generated)).equals(own.generated()))
+            .isEmpty();
+  }
+
+  private Expr.ColumnRef repeat(ColumnLineage.Fill fill) {
+    Column column = fill.column();
+    Optional<Column> ordinary =
+        target.table().findColumn(column.id()).filter(own -> own.generated() == null);
+    if (column.generated() != null && ordinary.isPresent()) {
+      // The target has dropped the expression, so its values are no longer the computed ones.
+      return replayed.fill(
+          column.withGenerated(null),
+          Binder.assign(replayed.now(ordinary.get().reference()), column));
+    }
+    if (fill.value() instanceof Expr.Seeded(long seed, List<Expr> key, Expr operand)) {
+      return replayed.fill(column, new Expr.Seeded(seed, key(key), restate(operand, column)));
+    }
+    return replayed.fill(column, restate(fill.value(), column));
+  }
+
+  /** Any key that tells rows apart will do, but the author's gives the values that it showed. */
+  private List<Expr> key(List<Expr> written) {
+    try {
+      return written.stream().map(part -> Retyping.rebind(part, inputs(part))).toList();
+    } catch (Clash _) {
+      return target.table().layout().keyReferences();
+    }
+  }
+
+  private Expr restate(Expr value, Column column) {
+    return Retyping.rebindAssigned(value, inputs(value), column);
+  }
+
+  private Map<ColumnId, Expr> inputs(Expr value) {
+    return Maps.toMap(Exprs.columns(value), this::read);
+  }
+
+  private Expr read(ColumnId version) {
+    Expr repeated = versions.get(version);
+    if (repeated != null) {
+      return repeated;
+    }
+    ColumnId column = author.lineage().columnOf(version);
+    if (!target.has(column)) {
+      throw target.dropped(column);
+    }
+    if (!target.holds(author, version)) {
+      throw target.rewrote(column);
+    }
+    return target.table().column(column).reference();
   }
 }

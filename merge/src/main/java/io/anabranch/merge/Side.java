@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.change.ColumnLineage;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
@@ -10,6 +11,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -23,23 +25,68 @@ import java.util.function.UnaryOperator;
  * @param stored the table as this side really has it
  */
 record Side(
-    boolean isProduction, Table base, Table table, Map<ColumnId, Expr> values, Table stored) {
-  static Side production(TableChange.Altered change) {
-    return new Side(
-        true, change.before(), change.after(), change.rows().valuesById(), change.after());
+    boolean isProduction,
+    Table base,
+    Table table,
+    Map<ColumnId, Expr> values,
+    ColumnLineage lineage,
+    Versions versions,
+    Table stored) {
+  static Side production(TableChange.Altered change, ColumnLineage lineage) {
+    return of(
+        true, change.before(), change.after(), change.after(), change.rows().values(), lineage);
   }
 
   /** Returns the branch's side, where a new column is production's new column of the same name. */
-  static Side branch(TableChange.Altered change, Side production) {
+  static Side branch(TableChange.Altered change, ColumnLineage lineage, Side production) {
     Table renumbered =
         renumber(change.after(), production.table, id -> change.before().findColumn(id).isEmpty());
+    return of(false, change.before(), renumbered, change.after(), change.rows().values(), lineage);
+  }
+
+  /** Returns a side that has no more than indexes and checks to add to a base. */
+  static Side created(boolean isProduction, Table base, Table table, Table stored) {
+    return of(
+        isProduction,
+        base,
+        table,
+        stored,
+        RowMapping.identity(table.layout()).values(),
+        ColumnLineage.NONE);
+  }
+
+  private static Side of(
+      boolean isProduction,
+      Table base,
+      Table table,
+      Table stored,
+      List<Expr> netValues,
+      ColumnLineage storedLineage) {
+    Map<ColumnId, Expr> values =
+        new RowMapping(base.layout(), table.layout(), netValues).valuesById();
+    ColumnLineage lineage = renumber(storedLineage, stored, table);
     return new Side(
-        false,
-        change.before(),
-        renumbered,
-        new RowMapping(change.rows().from(), renumbered.layout(), change.rows().values())
-            .valuesById(),
-        change.after());
+        isProduction,
+        base,
+        table,
+        values,
+        lineage,
+        new Versions(base, table, lineage, values),
+        stored);
+  }
+
+  /** Gives a lineage's columns the ids that they have in a renumbered table. */
+  static ColumnLineage renumber(ColumnLineage lineage, Table stored, Table renumbered) {
+    return new ColumnLineage(
+        lineage.fills().stream()
+            .map(fill ->
+                stored
+                    .findColumn(fill.column().id())
+                    .map(column -> renumbered.column(column.name()).id())
+                    .map(id -> new ColumnLineage.Fill(fill.column().withId(id), fill.value()))
+                    .orElse(fill))
+            .toList(),
+        lineage.flattened());
   }
 
   /** Gives each new column the id of the new column of the same name in another table. */
@@ -62,14 +109,10 @@ record Side(
         table.name(),
         table.columns().stream()
             .map(column ->
-                new Column(
-                    newId.apply(column.id()),
-                    column.name(),
-                    column.type(),
-                    column.notNull(),
-                    column.defaultValue(),
-                    column.generated() == null ? null : follow.apply(column.generated()),
-                    column.identity()))
+                column
+                    .withId(newId.apply(column.id()))
+                    .withGenerated(
+                        column.generated() == null ? null : follow.apply(column.generated())))
             .toList(),
         new Table.PrimaryKey(key.id(), key.name(), key.columns().stream().map(newId).toList()),
         newId.apply(table.shardKey()),
@@ -98,32 +141,42 @@ record Side(
    * only follows its inputs.
    */
   boolean converts(ColumnId id) {
-    Column column = table.column(id);
-    return base.findColumn(id)
-        .filter(old ->
-            !column.type().equals(old.type())
-                || (column.generated() == null && !value(id).equals(old.reference())))
-        .isPresent();
+    return rewrites(id)
+        || base.findColumn(id)
+            .filter(old -> !table.column(id).type().equals(old.type()))
+            .isPresent();
+  }
+
+  boolean addsOrConverts(ColumnId id) {
+    return base.findColumn(id).isEmpty() || converts(id);
   }
 
   /** Returns whether a column of the base was converted by more than a widening. */
   boolean rewrites(ColumnId id) {
-    Column column = table.column(id);
-    return converts(id)
-        && !(column.generated() == null
-            ? Conversions.isWidening(value(id), id)
-            : Conversions.widens(base.column(id).type(), column.type()));
+    return base.findColumn(id).isPresent() && !versions.last(id).equals(id);
   }
 
-  /** Returns whether both sides have a column, of one type and with the same values. */
+  /** Returns whether both sides have a column, of one type and filled by the same steps. */
   boolean agreesWith(Side other, ColumnId id) {
     if (!has(id)
         || !other.has(id)
         || !table.column(id).type().equals(other.table.column(id).type())) {
       return false;
     }
-    return (table.column(id).generated() != null && other.table.column(id).generated() != null)
-        || Expressions.sameValues(value(id), other.value(id));
+    if (table.column(id).generated() != null && other.table.column(id).generated() != null) {
+      return true;
+    }
+    return (lineage.flattened() || other.lineage.flattened())
+        ? Expressions.sameValues(value(id), other.value(id))
+        : versions.last(id).equals(other.versions.last(id));
+  }
+
+  /** Returns whether a column here is what a version of it was on the other side, or is wider. */
+  boolean holds(Side other, ColumnId version) {
+    ColumnId id = other.lineage.columnOf(version);
+    ColumnId print = other.versions.of(version);
+    return print.equals(versions.last(id))
+        || (agreesWith(other, id) && print.equals(other.versions.last(id)));
   }
 
   /** Returns whether anything about a column of the base is different here. */
@@ -149,18 +202,12 @@ record Side(
         .orElse(Conflicts.ABSENT);
   }
 
-  /**
-   * Returns the change from this side's stored table, given values over the columns of {@link
-   * #table}.
-   */
-  TableChange.Altered changeTo(Table merged, Map<ColumnId, Expr> mergedValues) {
+  /** Returns the change from this side's stored table, given a mapping from {@link #table}. */
+  TableChange.Altered changeTo(Table merged, RowMapping rows) {
     var fromStored =
         new RowMapping(
             stored.layout(), table.layout(), RowMapping.identity(stored.layout()).values());
-    return new TableChange.Altered(
-        stored,
-        merged,
-        fromStored.then(RowMapping.of(table.layout(), merged.layout(), mergedValues)));
+    return new TableChange.Altered(stored, merged, fromStored.then(rows));
   }
 
   /** The other side has something new that reads a column which this side dropped. */
@@ -180,7 +227,7 @@ record Side(
             : Clash.START_AGAIN;
     return new Clash(
         "It was written for the column %s, which %s %s."
-            .formatted(base.column(id).name(), label(), verb),
+            .formatted(base.findColumn(id).orElseGet(() -> table.column(id)).name(), label(), verb),
         advice);
   }
 }

@@ -1,6 +1,6 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Volatility;
@@ -19,12 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Merges a table that both sides changed. */
 final class TableMerge {
   /** The way from each side's table to the merged one. */
-  record Merged(TableChange.Altered forProduction, TableChange.Altered forBranch) {}
+  record Merged(SchemaChange forProduction, SchemaChange forBranch) {}
 
   private final Table base;
   private final Side production;
@@ -58,6 +59,9 @@ final class TableMerge {
                     new ColumnMerge(production, branch)
                         .merge(id)
                         .ifPresent(column -> columns.put(id, column))));
+    if (conflicts.count() == known) {
+      SharedSteps.requireCertain(production, branch);
+    }
     // All else is written in terms of the columns, and would only repeat their conflicts.
     if (conflicts.count() > known) {
       return Optional.empty();
@@ -86,13 +90,11 @@ final class TableMerge {
                 .flatMap(rule ->
                     rule instanceof Rule.OfCheck(Check check) ? Stream.of(check) : Stream.empty())
                 .toList());
-    Map<ColumnId, Expr> forProduction = values(production, branch);
-    Map<ColumnId, Expr> forBranch = values(branch, production);
-    return conflicts.count() > known
-        ? Optional.empty()
-        : Optional.of(
-            new Merged(
-                production.changeTo(merged, forProduction), branch.changeTo(merged, forBranch)));
+    BiConsumer<ColumnId, Runnable> attempt =
+        (id, work) -> conflicts.attempt(() -> subject(id), work);
+    Optional<SchemaChange> forProduction = new Replay(production, branch).to(merged, attempt);
+    Optional<SchemaChange> forBranch = new Replay(branch, production).to(merged, attempt);
+    return forProduction.flatMap(ours -> forBranch.map(theirs -> new Merged(ours, theirs)));
   }
 
   private Table.PrimaryKey primaryKey() {
@@ -112,7 +114,7 @@ final class TableMerge {
   }
 
   private void mergeGenerated(Column column) {
-    boolean isNew = !production.has(column.id()) || !branch.has(column.id());
+    boolean isNew = base.findColumn(column.id()).isEmpty();
     List<Expr> versions = new ArrayList<>();
     for (Side side : List.of(production, branch)) {
       side.table()
@@ -122,8 +124,7 @@ final class TableMerge {
               versions.add(
                   immutable(Retyping.rebindAssigned(expr, retyped(expr, side, isNew), column))));
     }
-    if (base.findColumn(column.id()).isEmpty()
-        && !Expressions.alike(versions.getFirst(), versions.getLast())) {
+    if (isNew && !Expressions.alike(versions.getFirst(), versions.getLast())) {
       throw Clash.addedTwice();
     }
     columns.put(column.id(), column.withGenerated(versions.getFirst()));
@@ -184,7 +185,9 @@ final class TableMerge {
 
   private Rule addedByBoth(Rule ours, Rule theirs) {
     Rule rule = carry(ours, production, true);
-    if (!rule.definition().equals(carry(theirs, branch, true).definition())) {
+    if (!rule.map(Retyping::withoutIdleCasts)
+        .definition()
+        .equals(carry(theirs, branch, true).map(Retyping::withoutIdleCasts).definition())) {
       throw Clash.addedTwice();
     }
     return rule;
@@ -195,17 +198,18 @@ final class TableMerge {
    * column has.
    */
   private Rule carry(Rule rule, Side author, boolean isNew) {
-    return rule.map(expr ->
-        immutable(
-            Retyping.rebind(
-                expr,
-                retyped(
-                    expr,
-                    author,
-                    isNew
-                        && !(rule instanceof Rule.OfIndex(Index index)
-                            && expr instanceof Expr.ColumnRef
-                            && !expr.equals(index.predicate()))))));
+    return rule.map(expr -> {
+      boolean isPlainColumn =
+          rule instanceof Rule.OfIndex(Index index)
+              && expr instanceof Expr.ColumnRef
+              && !expr.equals(index.predicate());
+      Map<ColumnId, Expr> retyped = retyped(expr, author, isNew && !isPlainColumn);
+      // The branch's new rules come after production's new types, and all others before them.
+      return immutable(
+          isNew && !author.isProduction()
+              ? Retyping.rebind(expr, retyped)
+              : Retyping.follow(expr, retyped));
+    });
   }
 
   /**
@@ -230,36 +234,6 @@ final class TableMerge {
     return retyped;
   }
 
-  /** Returns each merged column's value over one side's columns. */
-  private Map<ColumnId, Expr> values(Side side, Side other) {
-    Map<ColumnId, Expr> values = new HashMap<>();
-    for (Column column : columns.values()) {
-      ColumnId id = column.id();
-      if (column.generated() != null) {
-        continue;
-      }
-      if (side.has(id) && (side.converts(id) || !other.has(id) || !other.converts(id))) {
-        values.put(id, side.table().column(id).reference());
-      } else {
-        conflicts.attempt(
-            () -> subject(id), () -> values.put(id, new Replay(side, other).of(column)));
-      }
-    }
-    for (Column column : columns.values()) {
-      if (column.generated() != null) {
-        Expr computed = Exprs.substitute(column.generated(), values);
-        values.put(
-            column.id(),
-            side.table()
-                .findColumn(column.id())
-                .filter(own -> computed.equals(own.generated()))
-                .<Expr>map(Column::reference)
-                .orElse(computed));
-      }
-    }
-    return values;
-  }
-
   private static Expr immutable(Expr expr) {
     if (Exprs.volatility(expr) != Volatility.IMMUTABLE) {
       throw new Clash("With the merged types it would depend on the time zone.", Clash.START_AGAIN);
@@ -270,8 +244,12 @@ final class TableMerge {
   private Conflicts.Subject subject(ColumnId id) {
     Optional<Column> old = base.findColumn(id);
     String name =
-        old.or(() -> production.table().findColumn(id))
-            .orElseGet(() -> branch.table().column(id))
+        Stream.of(base, production.table(), branch.table())
+            .flatMap(table -> table.findColumn(id).stream())
+            .findFirst()
+            .or(() -> production.lineage().findColumn(id))
+            .or(() -> branch.lineage().findColumn(id))
+            .orElseThrow()
             .name();
     return new Conflicts.Subject(
         "column " + base.name() + "." + name,

@@ -3,18 +3,14 @@ package io.anabranch.merge;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Merges a branch's edits with what production has changed since the same base. Objects match by
@@ -25,15 +21,16 @@ public final class ThreeWayMerge {
   private final SchemaChange production;
   private final SchemaChange branch;
   private final Conflicts conflicts = new Conflicts();
-  private final List<TableChange> forProduction = new ArrayList<>();
+  private final List<SchemaChange> forProduction = new ArrayList<>();
 
   /** What production did, by table, until the branch turns out to have touched the table too. */
-  private final Map<TableId, TableChange> forBranch = new LinkedHashMap<>();
+  private final Map<TableId, SchemaChange> forBranch;
 
   private ThreeWayMerge(Schema base, SchemaChange production, SchemaChange branch) {
     this.base = base;
     this.production = production;
     this.branch = branch;
+    this.forBranch = production.byTable();
   }
 
   /** Merges two changes, each of which starts from {@code base}. */
@@ -42,13 +39,13 @@ public final class ThreeWayMerge {
   }
 
   private MergeResult result() {
-    production.tables().forEach(change -> forBranch.put(change.id(), change));
-    for (TableChange theirs : branch.tables()) {
+    for (SchemaChange edit : branch.byTable().values()) {
+      TableChange theirs = edit.tables().getFirst();
       counterpart(theirs)
           .ifPresentOrElse(
               ours ->
                   conflicts.attempt(() -> subject(ours, theirs), () -> mergeTable(ours, theirs)),
-              () -> forProduction.add(theirs));
+              () -> forProduction.add(edit));
     }
     Schema now = production.applyTo(base);
     SchemaChange change = effective(forProduction);
@@ -80,12 +77,11 @@ public final class ThreeWayMerge {
     forBranch.remove(ours.id());
     switch (ours) {
       case TableChange.Altered altered when theirs instanceof TableChange.Altered other -> {
-        Side side = Side.production(altered);
-        mergeSides(side, Side.branch(other, side));
+        Side side = Side.production(altered, production.lineageOf(ours));
+        mergeSides(side, Side.branch(other, branch.lineageOf(theirs), side));
       }
-      case TableChange.Created(Table table)
-          when theirs instanceof TableChange.Created(Table other) ->
-          mergeCreated(table, other);
+      case TableChange.Created created when theirs instanceof TableChange.Created other ->
+          mergeCreated(created, other);
       case TableChange.Dropped _ when theirs instanceof TableChange.Dropped -> {}
       default -> throw Clash.droppedAndChanged(ours instanceof TableChange.Dropped);
     }
@@ -95,13 +91,24 @@ public final class ThreeWayMerge {
    * Tables created on both sides must have the same columns and key. Their indexes and checks merge
    * as if added later.
    */
-  private void mergeCreated(Table ours, Table theirs) {
+  private void mergeCreated(TableChange.Created inProduction, TableChange.Created onBranch) {
+    Table ours = inProduction.after();
+    Table theirs = onBranch.after();
     Table renumbered = Side.renumber(theirs, ours, _ -> true);
-    if (!Set.copyOf(renumbered.columns()).equals(Set.copyOf(ours.columns()))
+    if (renumbered.columns().size() != ours.columns().size()
+        || !renumbered.columns().stream()
+            .allMatch(column ->
+                ours.findColumn(column.id())
+                    .filter(twin -> Expressions.sameDefinition(column, twin))
+                    .isPresent())
         || !renumbered.primaryKey().columns().equals(ours.primaryKey().columns())
         || !renumbered.shardKey().equals(ours.shardKey())) {
       throw Clash.addedTwice();
     }
+    SharedSteps.requireSameRewrites(
+        ours,
+        production.lineageOf(inProduction),
+        Side.renumber(branch.lineageOf(onBranch), theirs, renumbered));
     Table bare =
         new Table(
             ours.id(),
@@ -111,10 +118,7 @@ public final class ThreeWayMerge {
             ours.shardKey(),
             List.of(),
             List.of());
-    Map<ColumnId, Expr> unchanged = RowMapping.identity(ours.layout()).valuesById();
-    mergeSides(
-        new Side(true, bare, ours, unchanged, ours),
-        new Side(false, bare, renumbered, unchanged, theirs));
+    mergeSides(Side.created(true, bare, ours, ours), Side.created(false, bare, renumbered, theirs));
   }
 
   private void mergeSides(Side ours, Side theirs) {
@@ -122,7 +126,7 @@ public final class ThreeWayMerge {
         .merge()
         .ifPresent(merged -> {
           forProduction.add(merged.forProduction());
-          forBranch.put(merged.forBranch().id(), merged.forBranch());
+          forBranch.put(theirs.stored().id(), merged.forBranch());
         });
   }
 
@@ -136,11 +140,11 @@ public final class ThreeWayMerge {
         Conflicts.describe(branch.applyTo(base).findTable(theirs.id())));
   }
 
-  private static SchemaChange effective(Collection<TableChange> changes) {
-    return new SchemaChange(
-        changes.stream()
-            .filter(change ->
-                !(change instanceof TableChange.Altered altered && altered.changesNothing()))
+  private static SchemaChange effective(Collection<SchemaChange> changes) {
+    SchemaChange all = SchemaChange.join(changes);
+    return SchemaChange.join(
+        all.tables().stream()
+            .map(table -> SchemaChange.of(RandomFills.distinct(table), all.lineageOf(table)))
             .toList());
   }
 

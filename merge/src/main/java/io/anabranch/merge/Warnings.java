@@ -4,6 +4,7 @@ import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
@@ -60,14 +61,27 @@ final class Warnings {
           boolean kept =
               change.after().column(column.id()).generated() != null
                   || Conversions.undo(value, column.id()).isPresent();
-          return kept
-              ? Stream.empty()
-              : Stream.of(
-                  name
-                      + " is rewritten as "
-                      + SqlPrinter.expression(value, change.before())
-                      + ", and its old values are destroyed.");
+          if (kept) {
+            return Stream.empty();
+          }
+          return Stream.of(
+              name
+                  + " is rewritten as "
+                  + SqlPrinter.expression(value, change.before())
+                  + ", and its old values are destroyed"
+                  + rareLoss(column, value)
+                  + ".");
         });
+  }
+
+  /** Says which values are lost by a conversion that looks as if it kept them all. */
+  private static String rareLoss(Column column, Expr value) {
+    if (Conversions.undoMostValues(value, column.id()).isEmpty()) {
+      return "";
+    }
+    return column.type().isText()
+        ? " where they end in spaces that no longer fit"
+        : " where a change of the clocks gives two of them the same result";
   }
 
   /** The SQL of a change does not show the time zone of the session that made it. */

@@ -25,7 +25,9 @@ class MergeCasesTest {
       CREATE TABLE people (id bigint PRIMARY KEY, mail text, years int);
       CREATE TABLE items (id bigint PRIMARY KEY, owner bigint NOT NULL, amount int DEFAULT 1,
         cents int, tag text, remark text, CONSTRAINT positive CHECK (amount > 0));
-      CREATE INDEX by_owner ON items (owner)
+      CREATE INDEX by_owner ON items (owner);
+      CREATE TABLE kinds (id int PRIMARY KEY, net int, tax int GENERATED ALWAYS AS (net / 5) STORED,
+        code varchar(3), rate numeric(6,2) DEFAULT 0.125, number serial, at timestamptz)
       """;
 
   private final EditContext context =
@@ -60,6 +62,12 @@ class MergeCasesTest {
           a backfill from inputs, not from a shared copy | items: ADD x text USING lower(tag) | items: ADD x text USING lower(tag); items: ADD y text USING lower(tag) | items: ADD COLUMN y text USING lower(tag)
           a backfill from a shared copy whose input is gone | items: ADD x text USING tag, DROP tag | items: ADD x text USING tag, DROP tag; items: ADD y text USING x | items: ADD COLUMN y text USING x
           an index on a table that both created | CREATE TABLE fresh (k int PRIMARY KEY, v text) | CREATE TABLE fresh (k int PRIMARY KEY, v text); CREATE INDEX n ON fresh (v) | CREATE INDEX n ON fresh (v)
+          a rewrite reads a shared new column | items: ADD fee int DEFAULT 0 | items: ADD fee int DEFAULT 0; items: ALTER cents TYPE int USING cents + fee | items: ALTER COLUMN cents TYPE integer USING cents + fee
+          a backfill reads a shared copy | items: ADD x text USING lower(tag) | items: ADD x text USING lower(tag); items: ADD y text USING x | items: ADD COLUMN y text USING x
+          a backfill reads a shared random fill | items: ADD x uuid DEFAULT gen_random_uuid() | items: ADD x uuid DEFAULT gen_random_uuid(); items: ADD y uuid USING x | items: ADD COLUMN y uuid USING x
+          a shared end of generation keeps written values | kinds: ALTER tax DROP EXPRESSION | kinds: ALTER net TYPE bigint; kinds: ALTER tax DROP EXPRESSION | kinds: ALTER COLUMN net TYPE bigint
+          a cast to the old length still cuts | kinds: ALTER code TYPE varchar(10) | kinds: ADD short text USING code::varchar(3) | kinds: ADD COLUMN short text USING code::character varying(3)
+          a default keeps its digits for a wider type | kinds: ALTER rate TYPE numeric(8,4) | kinds: ADD x numeric(6,2) DEFAULT 0.125 | kinds: ADD COLUMN x numeric(6,2) DEFAULT 0.125
           a backfill from a column that goes | `` | items: ADD x text USING upper(tag); items: DROP tag | items: DROP COLUMN tag, ADD COLUMN x text USING upper(tag)
           """)
   void merges(String name, String production, String branch, String expected) {
@@ -85,6 +93,8 @@ class MergeCasesTest {
           an index, under the column's new name | items: RENAME tag TO label; CREATE INDEX n ON items (label) | CREATE INDEX n ON items (tag)
           a column filled with the time | items: ADD x timestamptz DEFAULT now() | items: ADD x timestamptz DEFAULT now()
           a new key | REKEY | REKEY
+          a rewrite through a temporary column | items: ADD a int USING cents * 2; items: ALTER cents TYPE int USING a; items: DROP a | items: ADD b int USING cents * 2; items: ALTER cents TYPE int USING b; items: DROP b
+          a default, spelled two ways | items: ADD x numeric(6,2) DEFAULT 1 | items: ADD x numeric(6,2) DEFAULT 1.00
           """)
   void findsApplied(String name, String production, String branch) {
     MergeResult result = merge(production, branch);
@@ -124,6 +134,12 @@ class MergeCasesTest {
           a new key beside a new column | REKEY | items: ADD x int | table items
           a check in the old unit | items: ALTER cents TYPE bigint USING cents * 100 | items: ADD CONSTRAINT c CHECK (cents < 1000) | constraint items.c
           a backfill in the old unit | items: ALTER cents TYPE bigint USING cents * 100 | items: ADD x int USING cents | column items.x
+          a serial's default set and dropped | kinds: ALTER number SET DEFAULT 42 | kinds: ALTER number DROP DEFAULT | column kinds.number
+          equal net values by other steps | items: ADD fee int DEFAULT 0; items: ALTER cents TYPE int USING cents + 0 | items: ADD fee int DEFAULT 0; items: ALTER cents TYPE int USING cents + fee | column items.cents
+          a shared new column, read and dropped | items: ADD fee int DEFAULT 0 | items: ADD fee int DEFAULT 0; items: ALTER cents TYPE int USING cents + fee; items: DROP fee | table items
+          a shared new column, renamed | items: ADD fee int | items: ADD fee int; items: RENAME fee TO charge | table items
+          a backfill from before a shared conversion | items: ALTER cents TYPE int USING cents * 100 | items: ADD x int USING cents; items: ALTER cents TYPE int USING cents * 100 | column items.x
+          a shared new table, rewritten | CREATE TABLE fresh (k int PRIMARY KEY, v int) | CREATE TABLE fresh (k int PRIMARY KEY, v int); fresh: ALTER v TYPE int USING v * 100 | table fresh
           a rename of a dropped index | DROP INDEX by_owner | ALTER INDEX by_owner RENAME TO n | index by_owner
           """)
   void conflictsWhicheverSideDidWhat(String name, String one, String other, String object) {
@@ -180,6 +196,45 @@ class MergeCasesTest {
   }
 
   @Test
+  void warnsOfConversionsThatConfuseAFewValues() {
+    String script = "ALTER TABLE kinds ALTER at TYPE timestamp";
+    assertThat(merge("", script).warnings()).isEmpty();
+    var abroad = new EditContext(context.ids(), Instant.EPOCH, 1, "America/New_York");
+    assertThat(Warnings.about(SchemaEditor.apply(base, script, abroad).change()).getFirst())
+        .contains("kinds.at", "destroyed", "change of the clocks");
+    assertThat(merge("", "items: ALTER tag TYPE varchar(5)").warnings())
+        .singleElement()
+        .asString()
+        .contains("items.tag", "destroyed", "spaces");
+  }
+
+  @Test
+  void mergesEditsThatWereStoredWithoutTheirStepsUnlessThoseMatter() {
+    String fee = "items: ADD fee int DEFAULT 0";
+    String rewrite = "items: ALTER cents TYPE int USING cents + 1";
+    assertThat(mergeStored(fee, rewrite).changes()).isEqualTo(merge(fee, rewrite).changes());
+    assertThat(
+            mergeStored(fee + "; " + rewrite, fee + "; " + rewrite + "; items: ADD x int")
+                .changes())
+        .extracting(MergeResult.Change::object)
+        .containsExactly("column items.x");
+    for (MergeResult result :
+        List.of(
+            mergeStored(fee, fee + "; items: ALTER cents TYPE int USING cents + fee"),
+            mergeStored(
+                "kinds: ALTER code TYPE varchar(10)", "kinds: ADD x text USING code::varchar(3)"),
+            mergeStored(
+                "kinds: ALTER tax DROP EXPRESSION",
+                "kinds: ALTER net TYPE bigint; kinds: ALTER tax DROP EXPRESSION"))) {
+      assertThat(result.conflicts())
+          .singleElement()
+          .extracting(MergeResult.Conflict::reason)
+          .asString()
+          .contains("without their order");
+    }
+  }
+
+  @Test
   void rebuildsOnlyTablesWhoseRowsOrIndexesChange() {
     MergeResult result =
         merge("", "people: RENAME mail TO x; people: ALTER years SET DEFAULT 1; items: ADD x int");
@@ -204,6 +259,13 @@ class MergeCasesTest {
 
   private MergeResult merge(String production, String branch) {
     return ThreeWayMerge.merge(base, edit("production", production), edit("branch", branch));
+  }
+
+  private MergeResult mergeStored(String production, String branch) {
+    return ThreeWayMerge.merge(
+        base,
+        new SchemaChange(edit("production", production).tables()),
+        new SchemaChange(edit("branch", branch).tables()));
   }
 
   /** Runs a script once for each side, since a second run would draw other ids. */

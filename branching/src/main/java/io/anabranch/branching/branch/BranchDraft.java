@@ -180,7 +180,8 @@ public final class BranchDraft {
       if (wanted != null && !bench.complete().containsAll(wanted.placement().trees())) {
         Optional<BaseTable> carried =
             present != null && table instanceof TableChange.Altered altered
-                ? Repointing.across(bench, present, altered, mirror.placement(table.id()).rows())
+                ? Repointing.across(
+                    bench, present, change, altered, mirror.placement(table.id()).rows())
                 : Optional.empty();
         if (carried.isEmpty()) {
           return Optional.empty();

@@ -7,6 +7,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,32 @@ import java.util.Optional;
  * from.
  */
 public record History(NavigableMap<Long, SchemaChange> changes) {
+  /** A merge of one table, and how a branch from before it gets the old rows back. */
+  public record Undone(TableChange.Altered change, RowMapping back) {}
+
+  /** Returns the merges that a branch undoes on one of its tables, newest first. */
+  public List<Undone> undoneBy(Branch branch, TableId table) {
+    long anchored = branch.anchor().productionVersion();
+    return undo(table, anchored, Math.max(anchored, branch.base().productionVersion()))
+        .orElseThrow()
+        .reversed();
+  }
+
+  /** Returns a table's merges between two versions, unless one of them cannot be undone. */
+  private Optional<List<Undone>> undo(TableId table, long from, long to) {
+    List<Undone> undone = new ArrayList<>();
+    for (SchemaChange change : changes.subMap(from, to).values()) {
+      if (change.find(table).orElse(null) instanceof TableChange.Altered altered) {
+        Optional<RowMapping.Inverse> inverse = change.inverseOf(altered);
+        if (inverse.isEmpty()) {
+          return Optional.empty();
+        }
+        undone.add(new Undone(altered, inverse.get().rows()));
+      }
+    }
+    return Optional.of(undone);
+  }
+
   /** Returns the net change from one version to a later one. */
   SchemaChange between(long from, long to) {
     return changes.subMap(from, to).values().stream().reduce(SchemaChange.NONE, SchemaChange::then);
@@ -49,13 +76,12 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
           edit instanceof TableChange.Altered altered
               ? altered.rows()
               : RowMapping.identity(table.layout());
-      for (TableChange change : later) {
-        TableChange.Altered altered = (TableChange.Altered) change;
-        Optional<RowMapping.Inverse> inverse = altered.rows().inverse(altered.before());
-        if (inverse.isEmpty()) {
-          return Optional.empty();
-        }
-        mapping = inverse.get().rows().then(mapping);
+      Optional<List<Undone>> merges = undo(table.id(), anchored, Math.max(anchored, version));
+      if (merges.isEmpty()) {
+        return Optional.empty();
+      }
+      for (Undone merge : merges.get()) {
+        mapping = merge.back().then(mapping);
       }
       mappings.put(table.id(), mapping);
     }

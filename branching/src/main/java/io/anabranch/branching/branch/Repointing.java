@@ -2,6 +2,7 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -30,7 +31,11 @@ final class Repointing {
    * Returns the table as it follows production's new rows, unless its trees would then be wrong.
    */
   static Optional<BaseTable> across(
-      Workbench bench, BaseTable table, TableChange.Altered change, TreeId newRoot) {
+      Workbench bench,
+      BaseTable table,
+      SchemaChange swap,
+      TableChange.Altered change,
+      TreeId newRoot) {
     Placement placement = table.placement();
     if (relaxesConstraints(change)) {
       return Optional.empty();
@@ -51,9 +56,7 @@ final class Repointing {
             ? rows.mapping()
             : RowMapping.identity(change.before().layout());
     Optional<RowMapping.Inverse> inverse =
-        change
-            .rows()
-            .inverse(change.before())
+        swap.inverseOf(change)
             .filter(
                 back -> change.rows().keepsKey() && Collections.disjoint(back.lost(), read(stored)))
             .filter(back ->

@@ -125,7 +125,7 @@ public final class MirrorData {
     return branches.values().stream().map(BranchEntry::branch).filter(Objects::nonNull);
   }
 
-  History history() {
+  public History history() {
     return new History(history);
   }
 

@@ -117,7 +117,7 @@ record DerivationCheck(
   }
 
   /** A row that cannot be converted is a misfit, and rightly absent. */
-  private static Optional<Translator.Translated> translate(Translator translator, Bytes row) {
+  static Optional<Translator.Translated> translate(Translator translator, Bytes row) {
     try {
       return Optional.of(translator.translate(row));
     } catch (SqlException _) {

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.History;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
@@ -21,6 +22,7 @@ import io.anabranch.store.TreeReader;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -45,6 +47,7 @@ public final class Verifier {
       Branch branch,
       LogTail applied,
       Tables mirror,
+      History history,
       Snapshot snapshot) {}
 
   private final MirrorHost host;
@@ -123,6 +126,7 @@ public final class Verifier {
                 branch,
                 data.applied(branch),
                 data.tables().current(),
+                new History(new TreeMap<>(data.history().changes())),
                 data.store().snapshot()));
       }
     });
@@ -148,6 +152,13 @@ public final class Verifier {
           if (base != null) {
             new DerivationCheck(table, base, scene.branch().baseTrees(snapshot), scanner, findings)
                 .run();
+            new AmbiguityCheck(
+                    table,
+                    base,
+                    scene.history().undoneBy(scene.branch(), table.id()),
+                    scanner,
+                    findings)
+                .run(scene.branch().baseTrees(snapshot));
           }
         }
       } finally {

@@ -7,8 +7,10 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Type.Kind;
+import io.anabranch.model.type.Zone;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -40,12 +42,16 @@ public final class Conversions {
   }
 
   static Optional<ColumnId> widenedColumn(Expr value) {
-    return switch (value) {
-      case Expr.ColumnRef reference -> Optional.of(reference.column());
-      case Expr.Cast cast when widens(cast.operand().type(), cast.type()) ->
-          widenedColumn(cast.operand());
-      default -> Optional.empty();
-    };
+    return unwidened(value) instanceof Expr.ColumnRef reference
+        ? Optional.of(reference.column())
+        : Optional.empty();
+  }
+
+  /** Returns a value without the widenings around it. */
+  public static Expr unwidened(Expr value) {
+    return value instanceof Expr.Cast cast && widens(cast.operand().type(), cast.type())
+        ? unwidened(cast.operand())
+        : value;
   }
 
   /** Returns whether a pinned value is the same in every row, and can be computed. */
@@ -62,10 +68,15 @@ public final class Conversions {
   }
 
   /**
-   * Given a column's new value over its old one, returns the old value over the new one, if it can
-   * be told.
+   * Given a column's new value over its old one, returns the old value over the new one, if that is
+   * exact for every value.
    */
   public static Optional<Expr> undo(Expr value, ColumnId column) {
+    return confusesValues(value, Zone.UTC) ? Optional.empty() : undoMostValues(value, column);
+  }
+
+  /** Like {@link #undo}, but also for conversions that give a few values the same result. */
+  public static Optional<Expr> undoMostValues(Expr value, ColumnId column) {
     return undo(value, column, new Expr.ColumnRef(value.type(), column), UnaryOperator.identity());
   }
 
@@ -74,7 +85,7 @@ public final class Conversions {
       Expr value, ColumnId column, Expr result, UnaryOperator<Expr> pin) {
     return switch (value) {
       case Expr.ColumnRef reference when reference.column().equals(column) -> Optional.of(result);
-      case Expr.Cast cast when isReversible(cast) ->
+      case Expr.Cast cast when keepsMostValues(cast) ->
           undo(cast.operand(), column, pin.apply(narrow(result, cast.operand().type())), pin);
       case Expr.Pinned pinned ->
           undo(
@@ -84,6 +95,33 @@ public final class Conversions {
               back -> new Expr.Pinned(pinned.environment(), back));
       default -> Optional.empty();
     };
+  }
+
+  /** Returns whether a chain of casts that keep most values has one that does not keep them all. */
+  private static boolean confusesValues(Expr value, Zone zone) {
+    return switch (value) {
+      case Expr.Pinned pinned -> confusesValues(pinned.operand(), pinned.environment().zone());
+      case Expr.Cast(Type to, Expr operand, boolean _) ->
+          cutsSpaces(operand.type(), to)
+              || (movesClocks(operand.type(), to) && !isFixed(zone))
+              || confusesValues(operand, zone);
+      default -> false;
+    };
+  }
+
+  /** Text that is too long only by its trailing spaces loses them without an error. */
+  private static boolean cutsSpaces(Type from, Type to) {
+    boolean isPadded = from.kind() == Kind.CHAR && from.length() >= 0;
+    return from.isText() && !isPadded && !widens(from, to);
+  }
+
+  /** Where clocks change, two instants can have one reading, and two readings one instant. */
+  private static boolean movesClocks(Type from, Type to) {
+    return !to.isText() && (from.kind() == Kind.TIMESTAMPTZ) != (to.kind() == Kind.TIMESTAMPTZ);
+  }
+
+  private static boolean isFixed(Zone zone) {
+    return zone instanceof Zone.Fixed || zone instanceof OriginalTimes(Zone.Fixed _);
   }
 
   /**
@@ -96,8 +134,8 @@ public final class Conversions {
         : new Expr.ExactCast(old, value);
   }
 
-  /** Returns whether a cast, where it succeeds, keeps all that the value said. */
-  private static boolean isReversible(Expr.Cast cast) {
+  /** Returns whether a cast, where it succeeds, neither rounds nor cuts more than spaces. */
+  private static boolean keepsMostValues(Expr.Cast cast) {
     Type from = cast.operand().type();
     Type to = cast.type();
     if (widens(from, to)) {

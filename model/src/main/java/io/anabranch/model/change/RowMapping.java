@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /**
  * A pure function from rows of one layout to rows of another.
@@ -111,19 +112,21 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
   }
 
   /**
-   * Returns the way back, or nothing if values were rewritten beyond undoing or part of the old key
-   * is gone.
+   * Returns the way back, or nothing unless that is exact for every value and keeps the old key.
    *
    * @param before the table whose layout is {@code from}
    */
   public Optional<Inverse> inverse(Table before) {
+    return inverse(before, Conversions::undo);
+  }
+
+  Optional<Inverse> inverse(Table before, BiFunction<Expr, ColumnId, Optional<Expr>> undo) {
     Map<ColumnId, Expr> forward = valuesById();
     Map<ColumnId, Expr> back = new HashMap<>();
     Set<ColumnId> lost = new LinkedHashSet<>();
     for (Column column : before.columns()) {
       Expr value = forward.get(column.id());
-      Optional<Expr> undone =
-          value == null ? Optional.empty() : Conversions.undo(value, column.id());
+      Optional<Expr> undone = value == null ? Optional.empty() : undo.apply(value, column.id());
       if (undone.isPresent()) {
         back.put(column.id(), undone.get());
       } else if (column.generated() == null) {

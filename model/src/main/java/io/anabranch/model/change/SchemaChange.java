@@ -3,15 +3,88 @@ package io.anabranch.model.change;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** The net effect of any number of edits. Tables that it does not list are untouched. */
-public record SchemaChange(List<TableChange> tables) {
+/**
+ * The net effect of any number of edits. Tables that it does not list are untouched.
+ *
+ * @param lineages the steps behind each table's change, where they are known
+ */
+public record SchemaChange(
+    List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
+
+  public SchemaChange {
+    lineages = lineages == null || lineages.isEmpty() ? null : lineages;
+  }
+
+  public SchemaChange(List<TableChange> tables) {
+    this(tables, null);
+  }
+
+  /** Returns the change of one table. */
+  public static SchemaChange of(TableChange table, ColumnLineage lineage) {
+    return new SchemaChange(List.of(table), Map.of(table.id(), lineage));
+  }
+
+  /** Joins changes to different tables, and leaves out those that change nothing. */
+  public static SchemaChange join(Collection<SchemaChange> parts) {
+    List<TableChange> tables = new ArrayList<>();
+    Map<TableId, ColumnLineage> lineages = new HashMap<>();
+    for (SchemaChange part : parts) {
+      for (TableChange table : part.tables) {
+        if (!(table instanceof TableChange.Altered altered && altered.changesNothing())) {
+          tables.add(table);
+          part.findLineage(table).ifPresent(lineage -> lineages.put(table.id(), lineage));
+        }
+      }
+    }
+    return new SchemaChange(List.copyOf(tables), Map.copyOf(lineages));
+  }
+
+  /** Returns the steps behind one of this change's tables, as far as they are known. */
+  public ColumnLineage lineageOf(TableChange table) {
+    return findLineage(table)
+        .orElseGet(() ->
+            table instanceof TableChange.Altered altered
+                ? ColumnLineage.flattened(altered)
+                : ColumnLineage.NONE);
+  }
+
+  /**
+   * Returns how older branches undo one of this change's tables. A change without lineages was
+   * logged when a way back for most values was enough, and every replica must still apply it so.
+   */
+  public Optional<RowMapping.Inverse> inverseOf(TableChange.Altered table) {
+    return lineages == null
+        ? table.rows().inverse(table.before(), Conversions::undoMostValues)
+        : table.rows().inverse(table.before());
+  }
+
+  private Optional<ColumnLineage> findLineage(TableChange table) {
+    return Optional.ofNullable(lineages).map(known -> known.get(table.id()));
+  }
+
+  /** Returns this change for each of its tables alone, in their order. */
+  public SequencedMap<TableId, SchemaChange> byTable() {
+    SequencedMap<TableId, SchemaChange> parts = new LinkedHashMap<>();
+    for (TableChange table : tables) {
+      parts.put(
+          table.id(),
+          findLineage(table)
+              .map(lineage -> of(table, lineage))
+              .orElseGet(() -> new SchemaChange(List.of(table))));
+    }
+    return parts;
+  }
 
   public boolean isEmpty() {
     return tables.isEmpty();
@@ -39,10 +112,25 @@ public record SchemaChange(List<TableChange> tables) {
    * Returns the net effect of this change and then the next. Edits that cancel out leave no trace.
    */
   public SchemaChange then(SchemaChange next) {
-    Map<TableId, TableChange> net = new LinkedHashMap<>();
-    tables.forEach(change -> net.put(change.id(), change));
-    next.tables.forEach(change -> net.merge(change.id(), change, SchemaChange::compose));
-    return new SchemaChange(List.copyOf(net.values()));
+    Map<TableId, SchemaChange> net = byTable();
+    next.byTable().forEach((table, change) -> net.merge(table, change, SchemaChange::thenOnTable));
+    return join(net.values());
+  }
+
+  private SchemaChange thenOnTable(SchemaChange next) {
+    TableChange first = tables.getFirst();
+    TableChange second = next.tables.getFirst();
+    TableChange both = compose(first, second);
+    if (both == null) {
+      return NONE;
+    }
+    if (second instanceof TableChange.Altered altered) {
+      ColumnLineage lineage = lineageOf(first).then(next.lineageOf(second), altered.after());
+      if (lineage.fills().size() <= ColumnLineage.MAX_FILLS) {
+        return of(both, lineage);
+      }
+    }
+    return new SchemaChange(List.of(both));
   }
 
   private static @Nullable TableChange compose(TableChange first, TableChange second) {
@@ -52,12 +140,9 @@ public record SchemaChange(List<TableChange> tables) {
           new TableChange.Created(later.after());
       case TableChange.Altered earlier when second instanceof TableChange.Dropped ->
           new TableChange.Dropped(earlier.before());
-      case TableChange.Altered earlier when second instanceof TableChange.Altered later -> {
-        var both =
-            new TableChange.Altered(
-                earlier.before(), later.after(), earlier.rows().then(later.rows()));
-        yield both.changesNothing() ? null : both;
-      }
+      case TableChange.Altered earlier when second instanceof TableChange.Altered later ->
+          new TableChange.Altered(
+              earlier.before(), later.after(), earlier.rows().then(later.rows()));
       default ->
           throw new IllegalArgumentException(
               "the changes to " + first.id() + " do not follow each other");

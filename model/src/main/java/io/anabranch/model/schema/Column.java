@@ -35,6 +35,10 @@ public record Column(
     return new Expr.ColumnRef(type, id);
   }
 
+  public Column withId(ColumnId newId) {
+    return new Column(newId, name, type, notNull, defaultValue, generated, identity);
+  }
+
   public Column withName(String newName) {
     return new Column(id, newName, type, notNull, defaultValue, generated, identity);
   }

@@ -86,7 +86,64 @@ public final class Retyping {
           "default for column \"%s\" cannot be cast automatically to type %s"
               .formatted(column.name(), type));
     }
-    return Binder.assign(value, column.withType(type));
+    return asDefault(value, column.withType(type));
+  }
+
+  /**
+   * Converts a value for use as a column's default. As in PostgreSQL, a constant stays as it was
+   * written, so that a later type gets the digits which this one rounds away.
+   */
+  public static Expr asDefault(Expr value, Column column) {
+    Type type = column.type();
+    Expr assigned = Binder.assign(value, column);
+    if (!(assigned instanceof Expr.Constant constant) || constant.value() == null) {
+      return assigned;
+    }
+    Expr written =
+        value.type().equals(Type.UNKNOWN)
+            ? Typing.assign(value, type.unlimited(), column.name())
+            : value;
+    boolean recoverable =
+        withoutCoercion(assigned).equals(written)
+            || written.equals(new Expr.Constant(type.unlimited(), constant.value()))
+            || written.equals(assigned);
+    return recoverable ? assigned : new Expr.Cast(type, written, false);
+  }
+
+  /** Returns the value of a column in a row that names none. */
+  public static Expr valueOfDefault(Column column) {
+    Expr value = Objects.requireNonNullElse(column.defaultValue(), Exprs.NULL);
+    return Binder.assign(value instanceof Expr.Cast ? withoutCoercion(value) : value, column);
+  }
+
+  /**
+   * Applies a written cast, and keeps it even if the operand has that length or precision already.
+   * It has no effect until a merge finds the operand's columns widened.
+   */
+  public static Expr lastingCast(Expr operand, Type type) {
+    return operand.type().equals(type) && type.length() >= 0 && !Exprs.columns(operand).isEmpty()
+        ? new Expr.Cast(type, operand, true)
+        : Typing.cast(operand, type);
+  }
+
+  /** Returns whether a cast is to the type that its operand has. */
+  public static boolean isIdle(Expr.Cast cast) {
+    return cast.type().equals(cast.operand().type());
+  }
+
+  public static Expr withoutIdleCasts(Expr expr) {
+    return Exprs.rewrite(
+        expr, node -> node instanceof Expr.Cast cast && isIdle(cast) ? cast.operand() : node);
+  }
+
+  /**
+   * Rebinds a check or an index whose columns change their types under it. PostgreSQL has by then
+   * forgotten the casts that had no effect.
+   */
+  public static Expr follow(Expr expr, Map<ColumnId, ? extends Expr> columns) {
+    return Collections.disjoint(Exprs.columns(expr), columns.keySet())
+        ? expr
+        : rebind(withoutIdleCasts(expr), columns);
   }
 
   /** Returns a node's operands without the casts that binding them would add again. */
@@ -96,6 +153,9 @@ public final class Retyping {
 
   /** Returns a value without the cast that storing it in a column of its type would add again. */
   public static Expr writtenAssigned(Expr value) {
+    if (value instanceof Expr.Cast(Type _, Expr.Constant constant, boolean explicit) && !explicit) {
+      return constant;
+    }
     Expr written = asWritten(value);
     return gives(value, () -> Typing.assign(written, value.type(), "")) ? written : value;
   }
@@ -154,7 +214,7 @@ public final class Retyping {
     return switch (node) {
       case Expr.Cast cast ->
           cast.explicit()
-              ? Typing.cast(operands.getFirst(), cast.type())
+              ? lastingCast(operands.getFirst(), cast.type())
               : Typing.assign(operands.getFirst(), cast.type(), "?column?");
       case Expr.Call call -> call(call, operands);
       case Expr.Compare compare ->

@@ -10,15 +10,12 @@ import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.sql.bind.Binder;
-import io.anabranch.sql.bind.Parameters;
-import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +27,13 @@ final class Backfill {
   private final TableDraft table;
   private final EditContext context;
   private final List<Column> readable;
-  private final Map<ColumnId, Expr> readableValues;
+  private final Map<ColumnId, Expr> readableVersions;
 
   Backfill(TableDraft table, EditContext context) {
     this.table = table;
     this.context = context;
     this.readable = new ArrayList<>(table.columns);
-    this.readableValues = new HashMap<>(table.values);
+    this.readableVersions = new HashMap<>(table.lineage.latest());
   }
 
   /** Returns whether a column still has the type that it had before the statement. */
@@ -47,11 +44,11 @@ final class Backfill {
   /** Lets later actions read a new column. */
   void reveal(Column column) {
     readable.add(column);
-    readableValues.put(column.id(), Objects.requireNonNull(table.values.get(column.id())));
+    readableVersions.put(column.id(), table.lineage.now(column.reference()));
   }
 
-  /** Converts a column to its new type, and returns the conversion. */
-  Expr convert(Column old, Column column, @Nullable Term using) {
+  /** Returns the value that converts a column to its new type. */
+  Expr conversion(Column old, Column column, @Nullable Term using) {
     Expr source = using == null ? old.reference() : binder().bindOpen(using);
     if (!Typing.canAssign(source.type(), column.type())) {
       throw new SqlException(
@@ -65,9 +62,7 @@ final class Backfill {
           "You might need to specify \"USING %s::%s\"."
               .formatted(Names.quote(column.name()), column.type().sqlName()));
     }
-    Expr conversion = Binder.assign(source, column);
-    fill(column, conversion);
-    return conversion;
+    return Binder.assign(source, column);
   }
 
   void fill(Column column, Term using) {
@@ -75,24 +70,27 @@ final class Backfill {
   }
 
   void fill(Column column, Expr value) {
-    if (table.origin == null) {
-      return;
-    }
-    // Two columns filled at random by one statement must not get the same values.
-    long seed = new SplittableRandom(context.seed() + column.id().value()).nextLong();
-    Expr overOrigin =
-        RowMapping.bounded(
-            Exprs.substitute(Exprs.readLiterals(value, context.environment()), readableValues));
+    // No two fills at random may get the same values, be they of one column or of two.
+    long seed = new SplittableRandom(context.seed() + table.lineage.size()).nextLong();
     Expr pinned =
-        Exprs.pin(overOrigin, context.environment(), seed, table.origin.layout().keyReferences());
-    if (Exprs.columns(pinned).isEmpty()) {
-      // What would fail on every row fails now, even if the table is empty.
-      Evaluator.constant(pinned, List.of(), context.environment());
+        Exprs.pin(
+            Exprs.substitute(
+                Exprs.readLiterals(RowMapping.bounded(value), context.environment()),
+                readableVersions),
+            context.environment(),
+            new SplittableRandom(seed + column.id().value()).nextLong(),
+            table.origin == null ? List.of() : table.origin.layout().keyReferences());
+    Expr version = table.lineage.fill(column, pinned);
+    if (table.origin != null) {
+      Expr net = table.lineage.net(version);
+      if (Exprs.columns(net).isEmpty()) {
+        // What would fail on every row fails now, even if the table is empty.
+        Evaluator.constant(net, List.of(), context.environment());
+      }
     }
-    table.values.put(column.id(), pinned);
   }
 
   private Binder binder() {
-    return new Binder(Scope.of(readable, table.name), Parameters.none());
+    return EditScope.binder(readable, table.name);
   }
 }

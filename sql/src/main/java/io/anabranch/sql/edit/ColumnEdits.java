@@ -71,7 +71,6 @@ final class ColumnEdits {
             definition.identity());
     requireCountable(column);
     table.columns.add(column);
-    table.values.put(column.id(), Exprs.constant(type, null));
   }
 
   /** Gives a declared column its default or generation expression, and its first values. */
@@ -81,15 +80,16 @@ final class ColumnEdits {
       refuseUsing(using);
       Expr generated = expressions.generated(definition.generated(), column);
       table.replace(column.withGenerated(generated));
-      table.values.put(column.id(), Exprs.substitute(generated, table.values));
+      table.lineage.generate(table.column(column.id()));
       return;
     }
     Expr defaultValue = expressions.defaultValue(definition.defaultValue(), column);
-    table.replace(column.withDefault(defaultValue));
+    column = column.withDefault(defaultValue);
+    table.replace(column);
     if (using != null) {
       backfill.fill(column, using);
-    } else if (defaultValue != null) {
-      backfill.fill(column, defaultValue);
+    } else {
+      backfill.fill(column, Retyping.valueOfDefault(column));
     }
     backfill.reveal(column);
   }
@@ -147,7 +147,10 @@ final class ColumnEdits {
       refuseUsing(set.using());
     }
     requireCountable(column);
-    Expr conversion = backfill.convert(old, column, set.using());
+    Expr conversion = backfill.conversion(old, column, set.using());
+    if (old.generated() == null) {
+      backfill.fill(column, conversion);
+    }
     boolean widens = Conversions.isWidening(conversion, old.id());
     if (old.id().equals(table.shardKey)) {
       ShardKeys.requireSameShards(old, column.type(), widens);
@@ -169,7 +172,7 @@ final class ColumnEdits {
     table.indexes.replaceAll(index ->
         index.map(expr ->
             StoredExpressions.requireImmutable(
-                Retyping.rebind(expr, retyped), "index expression")));
+                Retyping.follow(expr, retyped), "index expression")));
     table.checks.replaceAll(check -> expressions.retyped(check, retyped));
     for (Column column : List.copyOf(table.columns)) {
       if (column.generated() != null
@@ -184,7 +187,7 @@ final class ColumnEdits {
                   + "\" depend on the session's settings");
         }
         table.replace(column.withGenerated(generated));
-        table.values.put(column.id(), Exprs.substitute(generated, table.values));
+        table.lineage.generate(table.column(column.id()));
       }
     }
   }

@@ -59,17 +59,17 @@ final class SchemaDraft {
   }
 
   SchemaChange change() {
-    return new SchemaChange(
+    return SchemaChange.join(
         Stream.concat(
-                dropped.stream(),
-                tables.values().stream().flatMap(table -> table.change().stream()))
+                Stream.of(new SchemaChange(dropped)),
+                tables.values().stream().map(TableDraft::change))
             .toList());
   }
 
   /** Returns whether a table of the base is altered or dropped. */
   boolean changes(TableId id) {
     TableDraft table = tables.get(id);
-    return table == null || table.primaryKey == null || table.change().isPresent();
+    return table == null || table.primaryKey == null || !table.change().isEmpty();
   }
 
   boolean creates(RelationName name) {

@@ -40,7 +40,8 @@ final class StoredExpressions {
   @Nullable Expr defaultValue(@Nullable Term term, Column column) {
     return term == null || term instanceof Term.Null
         ? null
-        : stored(new Binder(NO_COLUMNS, Parameters.none()).assign(term, column));
+        : stored(
+            Retyping.asDefault(new Binder(NO_COLUMNS, Parameters.none()).bindOpen(term), column));
   }
 
   Expr generated(Term term, Column column) {
@@ -72,7 +73,7 @@ final class StoredExpressions {
   Check retyped(Check check, Map<ColumnId, Expr> columns) {
     return check.map(condition ->
         Exprs.pin(
-            Typing.condition(Retyping.rebind(condition, columns), "CHECK"),
+            Typing.condition(Retyping.follow(condition, columns), "CHECK"),
             new Environment(0, environment.timeZone()),
             0,
             List.of()));
@@ -104,6 +105,6 @@ final class StoredExpressions {
   }
 
   private Binder binder() {
-    return new Binder(Scope.of(table.columns, table.name), Parameters.none());
+    return EditScope.binder(table.columns, table.name);
   }
 }

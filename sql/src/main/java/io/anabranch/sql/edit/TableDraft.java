@@ -3,9 +3,9 @@ package io.anabranch.sql.edit;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.ColumnLineage;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
@@ -14,9 +14,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +28,8 @@ final class TableDraft {
   final List<Index> indexes = new ArrayList<>();
   final List<Check> checks = new ArrayList<>();
 
-  /** Each column's value in the rows that exist, over the columns of the origin. */
-  final Map<ColumnId, Expr> values = new HashMap<>();
+  /** The values that the edits gave to the rows that exist. */
+  final ColumnLineage.Builder lineage = new ColumnLineage.Builder();
 
   String name;
   Table.@Nullable PrimaryKey primaryKey;
@@ -53,7 +51,6 @@ final class TableDraft {
     columns.addAll(origin.columns());
     indexes.addAll(origin.indexes());
     checks.addAll(origin.checks());
-    columns.forEach(column -> values.put(column.id(), column.reference()));
   }
 
   Optional<Column> findColumn(String columnName) {
@@ -120,7 +117,7 @@ final class TableDraft {
         .toList();
   }
 
-  Optional<TableChange> change() {
+  SchemaChange change() {
     if (primaryKey == null || shardKey == null) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -137,12 +134,12 @@ final class TableDraft {
             shardKey,
             List.copyOf(indexes),
             List.copyOf(checks));
-    if (origin == null) {
-      return Optional.of(new TableChange.Created(after));
-    }
-    var altered =
-        new TableChange.Altered(
-            origin, after, RowMapping.of(origin.layout(), after.layout(), values));
-    return altered.changesNothing() ? Optional.empty() : Optional.of(altered);
+    return SchemaChange.join(
+        List.of(
+            SchemaChange.of(
+                origin == null
+                    ? new TableChange.Created(after)
+                    : new TableChange.Altered(origin, after, lineage.mapping(origin, after)),
+                lineage.build(false, after))));
   }
 }
