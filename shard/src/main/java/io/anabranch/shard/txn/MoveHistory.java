@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MoveHistory {
   static final long MAX_BYTES = 4 << 20;
-  private static final int MOVE_BYTES = 256;
+  private static final long MOVE_BYTES = 256;
   private static final int MAX_TABLES_WITH_GAPS = 4096;
 
   /** What has become of a row. */
