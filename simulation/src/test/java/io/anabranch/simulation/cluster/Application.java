@@ -31,6 +31,7 @@ final class Application {
   private final boolean productionIsSpared;
   private final Duration longestPause;
   private final List<CompletableFuture<?>> users = new ArrayList<>();
+  private final Publisher publisher;
   private int connections;
   private boolean merged;
   private boolean stopping;
@@ -41,6 +42,7 @@ final class Application {
     this.ledger = ledger;
     this.director = director;
     this.exposure = exposure;
+    publisher = new Publisher(world, exposure);
     productionIsSpared = exposure == Exposure.NONE;
     longestPause = world.pick(List.of(Duration.ofMillis(100), Duration.ofMillis(500)));
   }
@@ -62,11 +64,30 @@ final class Application {
       }
     }
     if (world.chance(0.5)) {
+      user(
+          connection -> publisher.publish(connection.sql),
+          Integer.MAX_VALUE,
+          world.pick(List.of(Duration.ofMillis(500), Duration.ofSeconds(3))));
+      user(
+          connection -> publisher.proofread(connection.sql),
+          Integer.MAX_VALUE,
+          Duration.ofMillis(500));
+    }
+    if (world.chance(0.5)) {
       user(this::writeMisfit);
     } else if (world.chance(0.7)) {
       user(connection -> takeSeat(connection, 0));
       user(connection -> takeSeat(connection, 1));
     }
+  }
+
+  Publisher publisher() {
+    return publisher;
+  }
+
+  /** Returns whether a swap failed a transaction for one of the documented reasons. */
+  static boolean isOvertaken(SqlConnection.Failure failure) {
+    return OVERTAKEN.stream().anyMatch(failure.getMessage()::contains);
   }
 
   void stop() {
@@ -148,7 +169,7 @@ final class Application {
       commit(connection, transfer, "COMMIT");
     } catch (SqlConnection.Failure e) {
       world.check(
-          exposure == Exposure.ALL || OVERTAKEN.stream().anyMatch(e.getMessage()::contains),
+          exposure == Exposure.ALL || isOvertaken(e),
           "a transaction outlives handovers, and swaps that keep its keys and values",
           e);
       connection.sql.run("ROLLBACK");

@@ -32,6 +32,7 @@ class ClusterSimulationTest {
         Scenario.class,
         "merge",
         "cross-shard commit",
+        "large commit",
         "read of several shards",
         "subqueries",
         "moving row",

@@ -58,7 +58,12 @@ final class Developer {
     this.application = application;
     this.director = director;
     rewrites = world.chance(0.25);
-    change = CHANGE + (world.chance(0.25) ? NEW_KEY : "") + (rewrites ? REWRITE : "");
+    change =
+        CHANGE
+            + "; "
+            + Publisher.CHANGE
+            + (world.chance(0.25) ? NEW_KEY : "")
+            + (rewrites ? REWRITE : "");
   }
 
   void createTables() {
@@ -72,6 +77,8 @@ final class Developer {
                 CREATE TABLE IF NOT EXISTS seats (flight int, seat int, holder int, PRIMARY KEY (flight, seat));
                 CREATE TABLE IF NOT EXISTS labels (id int PRIMARY KEY, size int)\
                 """));
+    client.insist(Ledger.PRODUCTION, sql -> sql.run(Publisher.TABLE));
+    client.insist(Ledger.PRODUCTION, sql -> sql.run(Publisher.firstEdition()));
     String rows =
         IntStream.range(0, Ledger.ACCOUNTS)
             .mapToObj(id -> "(" + id + ", 0)")
@@ -151,6 +158,7 @@ final class Developer {
                 earlier,
                 view.before()));
     reached.put(branch, view.after());
+    client.insist(branch, application.publisher()::readOnBranch);
     return view;
   }
 
@@ -161,12 +169,14 @@ final class Developer {
     client.finish(client.call(Endpoint.PAUSE, branch));
     View first = look(branch);
     ledger.expectConsistent(first);
+    Set<Integer> edition = client.insist(branch, application.publisher()::readStill);
     meanwhile.run();
     View second = look(branch);
     world.check(
         first.before().equals(second.after())
             && first.amounts().equals(second.amounts())
-            && first.balances().equals(second.balances()),
+            && first.balances().equals(second.balances())
+            && edition.equals(client.insist(branch, application.publisher()::readStill)),
         "a paused branch holds still",
         first,
         second);
@@ -252,16 +262,25 @@ final class Developer {
   /** With the writers stopped, every database must hold all that was committed. */
   void audit() {
     client.insist(Ledger.PRODUCTION, sql -> sql.run("SELECT id FROM accounts FOR UPDATE"));
+    client.insist(Ledger.PRODUCTION, sql -> sql.run("SELECT page FROM pages FOR UPDATE"));
     View production = client.insist(Ledger.PRODUCTION, sql -> ledger.read(Ledger.PRODUCTION, sql));
     ledger.expectConsistent(production);
     auditIndex(Ledger.PRODUCTION, production);
+    client.insist(
+        Ledger.PRODUCTION,
+        sql -> {
+          application.publisher().proofread(sql);
+          return true;
+        });
+    Set<Integer> edition = client.insist(Ledger.PRODUCTION, application.publisher()::readStill);
     for (String branch : List.copyOf(reached.keySet())) {
       var positions = new Messages.WaitFor(List.copyOf(production.after().values()));
       client.callUntil(Endpoint.WAIT, branch, positions, Messages.Waited::reached);
       View view = look(branch);
       ledger.expectConsistent(view);
       world.check(
-          view.amounts().entrySet().containsAll(production.amounts().entrySet()),
+          view.amounts().entrySet().containsAll(production.amounts().entrySet())
+              && edition.equals(client.insist(branch, application.publisher()::readStill)),
           "a branch catches up with production",
           branch);
       auditIndex(branch, view);
