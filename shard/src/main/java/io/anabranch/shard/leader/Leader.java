@@ -195,7 +195,10 @@ public final class Leader {
     ShardState state = term.state();
     Stream.concat(
             state.switches().all().keySet().stream(),
-            state.counters().all().keySet().stream().map(ShardState.CounterKey::database))
+            Stream.concat(
+                    state.counters().all().keySet().stream(),
+                    state.counterAliases().all().keySet().stream())
+                .map(ShardState.CounterKey::database))
         .distinct()
         .filter(database -> term.shard().role().database(database) == null)
         .toList()

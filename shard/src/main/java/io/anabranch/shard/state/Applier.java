@@ -7,7 +7,6 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.staging.StagedWrites;
-import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -57,7 +56,7 @@ public final class Applier {
         return commit(batch, index, commit);
       }
       case ShardCommand.Lease lease -> {
-        return lease(batch, lease.lease());
+        return new CounterApplier(state).lease(batch, lease.lease());
       }
       case ShardCommand.Prepare prepare -> prepare(batch, prepare);
       case ShardCommand.Stage stage -> large.stage(batch, stage);
@@ -186,16 +185,6 @@ public final class Applier {
     }
   }
 
-  private long lease(Batch batch, ShardRequests.Lease lease) {
-    var key = new CounterKey(lease.database(), lease.counterId());
-    long first = Math.max(lease.floor(), Objects.requireNonNullElse(state.counters().get(key), 0L));
-    if (lease.count() <= 0 || first > Long.MAX_VALUE - lease.count()) {
-      return EXHAUSTED;
-    }
-    state.counters().put(batch, key, first + lease.count());
-    return first;
-  }
-
   private void post(Batch batch, ShardRequests.Notice notice) {
     if (notice.version() > state.notice().version()) {
       state.setNotice(batch, notice);
@@ -205,10 +194,7 @@ public final class Applier {
   private void purge(Batch batch, DatabaseId database) {
     if (role.database(database) == null) {
       state.switches().remove(batch, database);
-      state.counters().all().keySet().stream()
-          .filter(key -> key.database().equals(database))
-          .toList()
-          .forEach(key -> state.counters().remove(batch, key));
+      new CounterApplier(state).purge(batch, database);
     }
   }
 }

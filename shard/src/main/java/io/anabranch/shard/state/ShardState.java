@@ -48,6 +48,8 @@ public final class ShardState {
       new MetaTable<>('s', DatabaseId.class, SwitchRecord.class);
   private final MetaTable<CounterKey, Long> counters =
       new MetaTable<>('c', CounterKey.class, Long.class);
+  private final MetaTable<CounterKey, CounterKey> counterAliases =
+      new MetaTable<>('a', CounterKey.class, CounterKey.class);
   private final MetaTable<Only, Marker> marker = new MetaTable<>('m', Only.class, Marker.class);
   private final MetaTable<Only, Notice> notice = new MetaTable<>('n', Only.class, Notice.class);
   private final MetaTable<Only, Long> forgotten = new MetaTable<>('f', Only.class, Long.class);
@@ -56,8 +58,18 @@ public final class ShardState {
 
   public void load(StoreReader store) {
     List.of(
-            receipts, prepared, saved, staged, decisions, switches, counters, marker, notice,
-            forgotten, stamp)
+            receipts,
+            prepared,
+            saved,
+            staged,
+            decisions,
+            switches,
+            counters,
+            counterAliases,
+            marker,
+            notice,
+            forgotten,
+            stamp)
         .forEach(table -> table.load(store));
   }
 
@@ -98,6 +110,11 @@ public final class ShardState {
 
   public MetaTable<CounterKey, Long> counters() {
     return counters;
+  }
+
+  /** Returns the counters that go on under the name that they had before a rebase. */
+  public MetaTable<CounterKey, CounterKey> counterAliases() {
+    return counterAliases;
   }
 
   /** Returns the receipt of exactly this transaction. */

@@ -70,6 +70,7 @@ final class SwitchApplier {
       return present;
     }
     role.beginSwitch(batch, begin.database(), begin.plan(), begin.epochMillis());
+    new CounterApplier(state).follow(batch, begin.database(), begin.plan().change());
     return present.begun(begin.switchId(), begin.plan());
   }
 

@@ -1,0 +1,68 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.shard.state.ShardState.CounterKey;
+import io.anabranch.store.Batch;
+import java.util.List;
+import java.util.Objects;
+
+/** The counters of serial and identity columns, each named by its column's id. */
+record CounterApplier(ShardState state) {
+  /** Returns the first of a run of values that nobody else gets. */
+  long lease(Batch batch, ShardRequests.Lease lease) {
+    CounterKey key = keyOf(lease.database(), lease.counterId());
+    long first = Math.max(lease.floor(), Objects.requireNonNullElse(state.counters().get(key), 0L));
+    if (lease.count() <= 0 || first > Long.MAX_VALUE - lease.count()) {
+      return Applier.EXHAUSTED;
+    }
+    state.counters().put(batch, key, first + lease.count());
+    return first;
+  }
+
+  /**
+   * A rebase gives production's ids to the columns of a table that both sides created. From the
+   * start of that switch both ids name one counter, since gateways learn of the swap one by one.
+   */
+  void follow(Batch batch, DatabaseId database, SchemaChange change) {
+    // A switch that was logged without lineages must still do just what it did then.
+    if (change.lineages() == null) {
+      return;
+    }
+    for (TableChange table : change.tables()) {
+      if (table instanceof TableChange.Altered(Table before, Table after, RowMapping rows)
+          && !before.id().equals(after.id())) {
+        rows.valuesById()
+            .forEach((column, value) -> {
+              if (after.column(column).identity() != null && value instanceof Expr.ColumnRef old) {
+                state
+                    .counterAliases()
+                    .put(
+                        batch,
+                        new CounterKey(database, column.value()),
+                        keyOf(database, old.column().value()));
+              }
+            });
+      }
+    }
+  }
+
+  void purge(Batch batch, DatabaseId database) {
+    for (MetaTable<CounterKey, ?> table : List.of(state.counters(), state.counterAliases())) {
+      table.all().keySet().stream()
+          .filter(key -> key.database().equals(database))
+          .toList()
+          .forEach(key -> table.remove(batch, key));
+    }
+  }
+
+  private CounterKey keyOf(DatabaseId database, long counterId) {
+    var key = new CounterKey(database, counterId);
+    return Objects.requireNonNullElse(state.counterAliases().get(key), key);
+  }
+}
