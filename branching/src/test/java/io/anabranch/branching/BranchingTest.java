@@ -71,6 +71,20 @@ final class BranchingTest {
   }
 
   @Test
+  void verifyFindsTheRowsThatAnInexactWayBackOnlyGuesses() {
+    pair.ddl(branch, "CREATE INDEX by_v ON t (v)");
+    DatabaseId other = pair.branch();
+    pair.ddl(other, "ALTER TABLE t ALTER v TYPE varchar(2)");
+    pair.put(PRODUCTION, "2,20,bb  ");
+    pair.mergeWithoutLineages(other);
+    pair.put(PRODUCTION, "2,21,bb");
+    pair.await(branch);
+    assertThat(differences(branch)).containsExactly("2 CHANGED");
+    pair.rebase(branch);
+    assertHolds(branch, "1,30,a", "2,21,bb", "3,10,c");
+  }
+
+  @Test
   void verifyTakesProductionBackToAPausedBranch() {
     pair.plant("2,21,b", true);
     pair.pause(branch);

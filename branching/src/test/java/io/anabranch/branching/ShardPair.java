@@ -234,6 +234,12 @@ final class ShardPair implements AutoCloseable {
     rebase(id);
   }
 
+  /** Merges a branch with a log entry that holds no lineages, as stored ones may. */
+  void mergeWithoutLineages(DatabaseId id) {
+    var change = new SchemaChange(diff(id).forProduction().tables());
+    assertThat(change(PRODUCTION, change, null)).isEmpty();
+  }
+
   void rebase(DatabaseId id) {
     MergeResult merged = diff(id);
     assertThat(

@@ -40,8 +40,13 @@ final class Versions {
    */
   record Step(ColumnId column, @Nullable ColumnId previous, Expr value, List<String> zones) {}
 
-  /** A column as it was added, whatever became of it. */
-  record Addition(Column definition, Expr value) {}
+  /**
+   * A column as it was added, whatever became of it.
+   *
+   * @param inputs the fingerprints of what its first value read
+   * @param constant that value, if it read nothing
+   */
+  record Addition(Column definition, Set<ColumnId> inputs, @Nullable Expr constant) {}
 
   private final Table base;
   private final Table table;
@@ -113,7 +118,9 @@ final class Versions {
       }
       additions.put(
           new Addition(
-              Expressions.withPlainDefault(column).withGenerated(null).withId(TEMPORARY), value),
+              Expressions.withPlainDefault(column).withGenerated(null).withId(TEMPORARY),
+              Exprs.columns(value),
+              Exprs.columns(value).isEmpty() ? value : null),
           owner);
     }
     var step =

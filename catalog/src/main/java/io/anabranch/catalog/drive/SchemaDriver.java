@@ -103,12 +103,20 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   void adopt(Task.Adopt merged) {
-    run(() ->
-        plan(
-            merged.change(),
-            new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE),
-            null,
-            List.of()));
+    run(() -> {
+      CatalogState state = term.state();
+      // A merge that began before an upgrade may end with a diff that is now taken for a conflict.
+      if (!Set.copyOf(merged.change().applyTo(state.schema(database)).tables())
+          .equals(Set.copyOf(state.production().at(merged.productionVersion()).tables()))) {
+        throw new Stopped(
+            Failure.refused("its edits cannot be brought to production's schema; create it anew"));
+      }
+      plan(
+          merged.change(),
+          new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE),
+          null,
+          List.of());
+    });
   }
 
   /** Plans the switch, unless an earlier run did, and drives it if there is anything to change. */

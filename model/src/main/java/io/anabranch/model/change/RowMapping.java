@@ -117,7 +117,9 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
    * @param before the table whose layout is {@code from}
    */
   public Optional<Inverse> inverse(Table before) {
-    return inverse(before, Conversions::undo);
+    // A generated column that lives on cannot be computed again once one of its inputs is gone.
+    return inverse(before, Conversions::undo)
+        .filter(back -> back.lost().stream().allMatch(id -> to.findField(id).isEmpty()));
   }
 
   Optional<Inverse> inverse(Table before, BiFunction<Expr, ColumnId, Optional<Expr>> undo) {

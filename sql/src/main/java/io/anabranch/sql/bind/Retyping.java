@@ -93,16 +93,12 @@ public final class Retyping {
    * Converts a value for use as a column's default. As in PostgreSQL, a constant stays as it was
    * written, so that a later type gets the digits which this one rounds away.
    */
-  public static Expr asDefault(Expr value, Column column) {
+  public static Expr asDefault(Expr written, Column column) {
     Type type = column.type();
-    Expr assigned = Binder.assign(value, column);
+    Expr assigned = Binder.assign(written, column);
     if (!(assigned instanceof Expr.Constant constant) || constant.value() == null) {
       return assigned;
     }
-    Expr written =
-        value.type().equals(Type.UNKNOWN)
-            ? Typing.assign(value, type.unlimited(), column.name())
-            : value;
     boolean recoverable =
         withoutCoercion(assigned).equals(written)
             || written.equals(new Expr.Constant(type.unlimited(), constant.value()))

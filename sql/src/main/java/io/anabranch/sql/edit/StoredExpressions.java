@@ -11,6 +11,7 @@ import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Retyping;
@@ -38,10 +39,16 @@ final class StoredExpressions {
 
   /** Returns null for no default, which DEFAULT NULL also is. */
   @Nullable Expr defaultValue(@Nullable Term term, Column column) {
-    return term == null || term instanceof Term.Null
-        ? null
-        : stored(
-            Retyping.asDefault(new Binder(NO_COLUMNS, Parameters.none()).bindOpen(term), column));
+    if (term == null || term instanceof Term.Null) {
+      return null;
+    }
+    Expr value = new Binder(NO_COLUMNS, Parameters.none()).bindOpen(term);
+    // A quoted literal is read without the column's limits, which apply only to what is stored.
+    Expr written =
+        value.type().equals(Type.UNKNOWN)
+            ? Binder.assign(value, column.withType(column.type().unlimited()))
+            : value;
+    return Retyping.asDefault(stored(written), column);
   }
 
   Expr generated(Term term, Column column) {

@@ -10,13 +10,16 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.Retyping;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +90,21 @@ class SchemaEditorTest {
   }
 
   @Test
+  void keepsTheDigitsOfADefaultForAWiderType() {
+    Table table =
+        change(
+                schema,
+                "ALTER TABLE t ADD a numeric(6,2) DEFAULT 0.125, ADD b timestamptz(0) DEFAULT '2030-01-01 00:00:00.6'; ALTER TABLE t ALTER a TYPE numeric(8,4), ALTER b TYPE timestamptz")
+            .applyTo(schema)
+            .table("t");
+    assertThat(
+            Stream.of("a", "b")
+                .map(name ->
+                    Retyping.text((Expr.Constant) Retyping.valueOfDefault(table.column(name)))))
+        .containsExactly("0.1250", "2030-01-01 00:00:00.6+00");
+  }
+
+  @Test
   void leavesNoTraceOfEditsThatCancel() {
     assertThat(
             change(
@@ -132,6 +150,21 @@ class SchemaEditorTest {
         .containsExactly(table.column("price").id(), table.column("tag").id());
   }
 
+  @Test
+  void doesNotGuessAGeneratedColumnThatOutlivesItsInput() {
+    Schema generating =
+        change(schema, "ALTER TABLE t ADD tax numeric GENERATED ALWAYS AS (price / 5) STORED")
+            .applyTo(schema);
+    var edit =
+        (TableChange.Altered)
+            change(
+                    generating,
+                    "ALTER TABLE t ALTER price TYPE numeric; ALTER TABLE t ALTER tax DROP EXPRESSION, DROP price")
+                .tables()
+                .getFirst();
+    assertThat(edit.rows().inverse(edit.before())).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -142,6 +175,7 @@ class SchemaEditorTest {
           ADD x float8 DEFAULT random() | false | true | true
           ALTER cents TYPE smallint | false | true | true
           ALTER cents TYPE bigint USING cents * 100 | false | true | false
+          ALTER tag TYPE varchar(9) | false | true | false
           ALTER price TYPE int | false | true | false
           ALTER tag TYPE varchar(1) USING tag::varchar(1) | false | true | false
           DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (n, k) | true | false | true

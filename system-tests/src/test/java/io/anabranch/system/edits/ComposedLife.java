@@ -49,6 +49,7 @@ final class ComposedLife {
 
   /** Prepares a life that adds what became of its merges and rebases to the counts. */
   ComposedLife(int seed, MergeSubject subject, Oracle oracle, Multiset<String> counts) {
+    story.add("seed " + seed);
     this.random = new RandomSql(seed);
     this.migrations = new RandomMigrations(random);
     this.subject = subject;

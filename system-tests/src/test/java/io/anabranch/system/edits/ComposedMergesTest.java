@@ -2,10 +2,12 @@ package io.anabranch.system.edits;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.SQLException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -30,12 +32,22 @@ class ComposedMergesTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(FIRST_SEED, FIRST_SEED + Integer.getInteger("anabranch.seeds", 60));
+    return IntStream.range(FIRST_SEED, FIRST_SEED + Integer.getInteger("anabranch.seeds", 80));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void translatedRowsMatchPostgres(int seed) throws Exception {
     new ComposedLife(seed, new TranslatedMerges(), oracle, COUNTS).live();
+  }
+
+  @Test
+  void aClusterMatchesPostgres() throws Exception {
+    try (var cluster = TestCluster.start(2, 1);
+        var subject = new ClusterMerges(cluster)) {
+      for (int life = 0; life < Integer.getInteger("anabranch.lives", 2); life++) {
+        new ComposedLife(FIRST_SEED + life, subject, oracle, COUNTS).live();
+      }
+    }
   }
 }

@@ -98,6 +98,7 @@ class EditsMatchPostgresTest {
         "ALTER TABLE t ALTER n TYPE bigint, ALTER s TYPE bigint",
         "ALTER TABLE t ALTER V TYPE int",
         "ALTER TABLE t ALTER v TYPE int USING v::int",
+        "ALTER TABLE t ADD x int DEFAULT 5; ALTER TABLE t ALTER x TYPE text; ALTER TABLE t ALTER x TYPE int USING x::int",
         "ALTER TABLE t ALTER at TYPE timestamptz",
         "ALTER TABLE t ADD d date, ADD CHECK (at::date <> d AND at > d); ALTER TABLE t ALTER at TYPE timestamptz",
         "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (s, k), ADD UNIQUE (v, k)",

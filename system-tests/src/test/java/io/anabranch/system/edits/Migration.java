@@ -50,9 +50,23 @@ record Migration(Kind kind, String column, String detail, List<String> actions, 
   /** Returns those of the edits that the other side has not made too. */
   static List<Migration> without(List<Migration> edits, List<Migration> others) {
     List<Migration> rest = new ArrayList<>(edits);
-    others.forEach(
-        other -> rest.stream().filter(other::isSameAs).findFirst().ifPresent(rest::remove));
+    for (Migration other : others) {
+      rest.stream()
+          .filter(other::isSameAs)
+          .findFirst()
+          .ifPresent(shared -> {
+            rest.subList(0, rest.indexOf(shared)).removeIf(earlier -> earlier.isOnTheWayTo(shared));
+            rest.remove(shared);
+          });
+    }
     return rest;
+  }
+
+  /** A name or a type that a column only passed through is not taken again once it has arrived. */
+  private boolean isOnTheWayTo(Migration later) {
+    return column.equals(later.column)
+        && kind == later.kind
+        && (kind == Kind.RENAME || (kind == Kind.RETYPE && !bare().contains("USING")));
   }
 
   /** Two spellings are one edit if they differ only in temporary names, or in casting a column. */

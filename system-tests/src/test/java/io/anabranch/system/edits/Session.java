@@ -1,5 +1,7 @@
 package io.anabranch.system.edits;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -30,12 +32,17 @@ final class Session implements AutoCloseable {
     String label =
         "cluster=\"%s\"".formatted(database.equals(TestCluster.PRODUCTION) ? database : "branch");
     this.terms =
-        () ->
-            cluster
-                .metrics()
-                .lines()
-                .filter(line -> line.startsWith("anabranch_replica_term{") && line.contains(label))
-                .toList();
+        () -> {
+          List<String> lines =
+              cluster
+                  .metrics()
+                  .lines()
+                  .filter(
+                      line -> line.startsWith("anabranch_replica_term{") && line.contains(label))
+                  .toList();
+          assertThat(lines).isNotEmpty();
+          return lines;
+        };
   }
 
   /** Returns the statement's SQLSTATE. */

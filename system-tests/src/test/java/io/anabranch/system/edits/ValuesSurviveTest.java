@@ -58,6 +58,61 @@ class ValuesSurviveTest {
   }
 
   @Test
+  void aCounterGoesOnWhenProductionGetsTheSameTable() throws SQLException {
+    String create = "CREATE TABLE @_new (k int, id serial, PRIMARY KEY (k, id))";
+    begin("CREATE TABLE @ (id int PRIMARY KEY)");
+    run(name, create, "INSERT INTO @_new VALUES (1)");
+    run(PRODUCTION, create);
+    cluster.ok("branch", "rebase", name);
+    run(name, "INSERT INTO @_new VALUES (2)");
+    assertThat(read(name, "SELECT id FROM @_new")).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aMergeReadsWhatProductionWroteAfterTheEditsThatBothSidesMade() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, total int, net int, tax int GENERATED ALWAYS AS (net / 5) STORED, code varchar(3), rate numeric(6,2) DEFAULT 0.125)",
+        "INSERT INTO @ (id, total, net) VALUES (1, 100, 100)");
+    cluster.ok("branch", "create", other);
+    String fee = "ALTER TABLE @ ADD fee int DEFAULT 0";
+    String stored = "ALTER TABLE @ ALTER tax DROP EXPRESSION";
+    run(other, fee, stored, "ALTER TABLE @ ALTER code TYPE varchar(10)");
+    run(
+        name,
+        fee,
+        "ALTER TABLE @ ALTER total TYPE int USING total + fee",
+        "ALTER TABLE @ ALTER net TYPE bigint, ALTER rate TYPE numeric(8,4)",
+        stored,
+        "ALTER TABLE @ ADD short text USING code::varchar(3)");
+    cluster.merge(other);
+    run(PRODUCTION, "UPDATE @ SET fee = 7, tax = 0, code = 'abcdefg'");
+    String read = "SELECT total, tax, short, rate FROM @";
+    cluster.ok("branch", "rebase", name);
+    cluster.ok("branch", "wait", name);
+    assertThat(read(name, read)).containsExactly("107|0|abc|0.1300");
+    cluster.merge(name);
+    assertThat(read(PRODUCTION, read)).containsExactly("107|0|abc|0.1300");
+    assertThat(read(PRODUCTION, "INSERT INTO @ (id) VALUES (2) RETURNING rate"))
+        .containsExactly("0.1250");
+  }
+
+  @Test
+  void anOlderBranchHoldsAtAConversionThatConfusesTwoInstants() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, n int, at timestamptz)",
+        "INSERT INTO @ VALUES (1, 0, '2024-11-03 05:30+00')");
+    run(name, "CREATE INDEX ON @ (n)");
+    cluster.ok("branch", "create", other);
+    run(other, "SET TIME ZONE 'America/New_York'", "ALTER TABLE @ ALTER at TYPE timestamp");
+    assertThat(cluster.ok("diff", other).get("warnings").toString()).contains("destroyed");
+    cluster.merge(other);
+    run(PRODUCTION, "UPDATE @ SET n = 1");
+    assertThat(cluster.run("branch", "wait", name).exitCode()).isEqualTo(3);
+    assertThat(cluster.query(name, "SELECT at AT TIME ZONE 'UTC' FROM " + name))
+        .containsExactly("2024-11-03 05:30:00");
+  }
+
+  @Test
   void aCounterNeverGoesBack() throws SQLException {
     begin(
         "CREATE TABLE @ (id serial PRIMARY KEY, v int)",
