@@ -1,9 +1,7 @@
 package io.anabranch.store;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
-import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
@@ -17,11 +15,7 @@ import io.anabranch.store.tree.Tally;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Another store's checkpoint, opened through a private copy so that the folder itself never
@@ -38,7 +32,7 @@ final class RocksDonor implements Store.Donor {
     this.staging = staging;
     this.scratch = scratch;
     // Every replica takes these same files, so none would have a good copy of a bad block.
-    Checksums.verify(checkpoint);
+    Storage.verify(checkpoint);
     Path copy = Folders.create(scratch.resolve("copy"));
     for (Path file : Folders.list(checkpoint)) {
       Path to = copy.resolve(file.getFileName());
@@ -47,34 +41,6 @@ final class RocksDonor implements Store.Donor {
           file.toString().endsWith(".sst") ? Files.createLink(to, file) : Files.copy(file, to));
     }
     rocks = new Rocks(copy, tuning, Rocks.Use.COPY);
-  }
-
-  /**
-   * Removes the change log and unfinished builds from a checkpoint, and returns those of the meta
-   * keys that it has.
-   */
-  static Map<Bytes, Bytes> prune(Path checkpoint, Tuning tuning, List<Bytes> metaKeys) {
-    Map<Bytes, Bytes> meta = new HashMap<>();
-    try (Rocks copy = new Rocks(checkpoint, tuning, Rocks.Use.COPY);
-        View view = copy.view()) {
-      for (Bytes key : metaKeys) {
-        Bytes value = view.get(Space.META, key);
-        if (value != null) {
-          meta.put(key, value);
-        }
-      }
-      Set<Long> unused = copy.families().settled();
-      unused.remove(Space.RECORDS_FAMILY);
-      Shape.read(view).treeSpaces().forEach(space -> unused.remove(space.family()));
-      unused.forEach(copy.families()::drop);
-    }
-    Failures.run(() -> Stream.of("LOCK", "LOG").map(checkpoint::resolve).forEach(Folders::delete));
-    return meta;
-  }
-
-  @Override
-  public @Nullable Bytes meta(Bytes key) {
-    return rocks.get(Space.META, key);
   }
 
   @Override

@@ -334,7 +334,7 @@ final class RocksStore implements Store, Ledger.Listener {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "the copy was taken in the middle of a large batch");
     }
-    return RocksDonor.prune(target, storage.tuning(), metaKeys);
+    return Export.replace(target, storage.tuning(), metaKeys);
   }
 
   @Override

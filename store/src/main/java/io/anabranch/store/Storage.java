@@ -9,6 +9,7 @@ import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
+import io.anabranch.store.sst.TableCheck;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -122,7 +123,7 @@ public final class Storage implements AutoCloseable {
    * @throws StoreException if one is damaged
    */
   public static void verify(Path checkpoint) {
-    Checksums.verify(checkpoint);
+    Checksums.verify(checkpoint, TableCheck::verify);
   }
 
   Tuning tuning() {

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's data. It has no write-ahead log of its own: after a crash it opens at some earlier
@@ -64,8 +63,8 @@ public interface Store extends StoreReader, AutoCloseable {
   long salvage(Path folder);
 
   /**
-   * Like {@link #checkpoint}, but only for {@link #openDonor}: the change log and unfinished trees
-   * are left out. Returns those of the meta keys that the copy has, with their values. Blocks.
+   * Makes a copy for {@link #openDonor}, of the complete trees and nothing else. Returns those of
+   * the meta keys that the store had at that moment, with their values. Blocks.
    */
   Map<Bytes, Bytes> export(Path folder, List<Bytes> metaKeys);
 
@@ -77,8 +76,6 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** Another store's checkpoint. */
   interface Donor extends AutoCloseable {
-    @Nullable Bytes meta(Bytes key);
-
     /**
      * Takes complete trees, without copying rows, and durably holds them under new ids (the map's
      * values) until a reshape names those ids or {@link Store#discardStaged} is called. Blocks.

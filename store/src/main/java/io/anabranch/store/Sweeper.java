@@ -135,6 +135,7 @@ final class Sweeper {
     if (!rocks.families().settled().containsAll(census.families())) {
       deleteOrphans();
     }
+    workers.runChore(rocks.families()::joinSmallFiles);
     workers.runChore(rocks::paceDeletion);
     return true;
   }

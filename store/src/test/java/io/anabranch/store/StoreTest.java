@@ -188,7 +188,6 @@ class StoreTest {
     List<Path> files = Folders.list(export);
     try (Replica mirror = new Replica(folder.resolve("mirror"))) {
       try (Store.Donor donor = mirror.store.openDonor(export)) {
-        assertThat(donor.meta(key)).isEqualTo(key);
         donor.stage(Map.of(ROOT, ROOT, SHADOW, SHADOW, INDEX, INDEX));
       }
       assertThat(Folders.list(export)).isEqualTo(files);

@@ -1,9 +1,10 @@
 package io.anabranch.store.rocks;
 
-import java.nio.file.Files;
+import io.anabranch.base.Folders;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -19,11 +20,18 @@ public final class Checksums {
 
   private Checksums() {}
 
-  /** Leaves the folder as it is. Blocks. */
-  public static void verify(Path checkpoint) {
-    if (!Files.exists(checkpoint.resolve("CURRENT"))) {
-      throw Failures.damaged(checkpoint + " is not a checkpoint");
-    }
+  /**
+   * Leaves the folder as it is. Blocks.
+   *
+   * @param moreChecks looks at each table before RocksDB does
+   */
+  public static void verify(Path checkpoint, Consumer<Path> moreChecks) {
+    Families.requireManifest(checkpoint);
+    List<Path> tables =
+        Failures.call(() -> Folders.list(checkpoint)).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .toList();
+    tables.forEach(moreChecks);
     String path = checkpoint.toString();
     Failures.run(() -> {
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -38,6 +46,10 @@ public final class Checksums {
                       .toList(),
                   handles)) {
         try {
+          // RocksDB takes a record with a damaged length for a torn end, and opens an older state.
+          if (db.getLiveFilesMetaData().size() != tables.size()) {
+            throw Failures.damaged("the manifest of " + checkpoint + " lacks some of its tables");
+          }
           db.verifyChecksum();
         } finally {
           handles.forEach(ColumnFamilyHandle::close);

@@ -1,7 +1,10 @@
 package io.anabranch.store.rocks;
 
+import com.google.common.base.Preconditions;
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.*;
 import org.rocksdb.Options;
 
@@ -20,15 +24,17 @@ import org.rocksdb.Options;
 public final class Families {
   private final Rocks rocks;
   private final Tuning tuning;
+  private final Rocks.Use use;
   private final Map<Long, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
   private final Set<Long> reserved = ConcurrentHashMap.newKeySet();
-  private long next;
+  private final AtomicLong next;
 
-  Families(Rocks rocks, Tuning tuning, Map<Long, ColumnFamilyHandle> opened) {
+  Families(Rocks rocks, Tuning tuning, Rocks.Use use, Map<Long, ColumnFamilyHandle> opened) {
     this.rocks = rocks;
     this.tuning = tuning;
+    this.use = use;
     handles.putAll(opened);
-    next = Collections.max(opened.keySet()) + 1;
+    next = new AtomicLong(Collections.max(opened.keySet()) + 1);
   }
 
   static byte[] name(long family) {
@@ -41,6 +47,18 @@ public final class Families {
     return Arrays.equals(name, RocksDB.DEFAULT_COLUMN_FAMILY)
         ? Space.RECORDS_FAMILY
         : Long.parseLong(new String(name, StandardCharsets.UTF_8));
+  }
+
+  /** RocksDB would report a wrong name as a failure of the disk, which no other copy can mend. */
+  static void requireManifest(Path folder) {
+    Path current = folder.resolve("CURRENT");
+    String name =
+        Files.exists(current)
+            ? Failures.call(() -> Files.readString(current, StandardCharsets.ISO_8859_1))
+            : "";
+    if (!name.matches("MANIFEST-\\d+\n") || !Files.exists(folder.resolve(name.strip()))) {
+      throw Failures.damaged(current + " names no manifest");
+    }
   }
 
   /** RocksDB lists none if its manifest is damaged, and only says so when they are opened. */
@@ -74,18 +92,45 @@ public final class Families {
 
   /** Creates an empty family, which is not {@link #settled} until {@link #settle}. */
   public long create() {
-    return rocks.call(db -> add(db::createColumnFamily));
+    return rocks.call(db -> add(next.getAndIncrement(), db::createColumnFamily));
   }
 
   /** Like {@link #create}, with hard links to the files of another database's family. */
   public long importFrom(Rocks donor, long family, Path scratch) {
-    return donor.call(source -> {
+    return rocks.call(db -> {
+      var mark = new ImportMark(Path.of(db.getName()), next.getAndIncrement());
+      mark.set();
+      link(donor, family, scratch, mark.family());
+      Failpoints.reach("store.linked");
+      mark.clear();
+      return mark.family();
+    });
+  }
+
+  /**
+   * Takes another database's family under the same number, into a new database that no restart will
+   * open.
+   */
+  public void copyFrom(Rocks donor, long family, Path scratch) {
+    Preconditions.checkArgument(family >= Space.SHARED_FAMILY, "family %s holds no trees", family);
+    if (handles.containsKey(family)) {
+      drop(family);
+    }
+    if (donor.families().isEmpty(family)) {
+      rocks.run(db -> add(family, db::createColumnFamily));
+    } else {
+      link(donor, family, scratch, family);
+    }
+  }
+
+  private void link(Rocks donor, long family, Path scratch, long as) {
+    donor.run(source -> {
       try (Checkpoint checkpoint = Checkpoint.create(source);
           var files =
               checkpoint.exportColumnFamily(donor.families().handle(family), scratch.toString());
           var options = new ImportColumnFamilyOptions().setMoveFiles(true)) {
-        return rocks.call(
-            db -> add(descriptor -> db.createColumnFamilyWithImport(descriptor, options, files)));
+        rocks.run(db ->
+            add(as, descriptor -> db.createColumnFamilyWithImport(descriptor, options, files)));
       } finally {
         Folders.delete(scratch);
       }
@@ -100,12 +145,10 @@ public final class Families {
     ColumnFamilyHandle create(ColumnFamilyDescriptor descriptor) throws RocksDBException;
   }
 
-  private synchronized long add(Creation creation) throws RocksDBException {
-    long family = next++;
+  private synchronized long add(long family, Creation creation) throws RocksDBException {
     ColumnFamilyHandle handle =
         creation.create(
-            new ColumnFamilyDescriptor(
-                name(family), tuning.familyOptions(family, Rocks.Use.SERVE)));
+            new ColumnFamilyDescriptor(name(family), tuning.familyOptions(family, use)));
     reserved.add(family);
     handles.put(family, handle);
     return family;
@@ -133,6 +176,13 @@ public final class Families {
         handle.close();
       }
     });
+  }
+
+  /** Keeps the number of open files in proportion to their bytes. Only for the sweeper. */
+  public void joinSmallFiles() {
+    if (!rocks.repeatable()) {
+      settled().forEach(family -> rocks.run(db -> SmallFiles.join(db, handle(family))));
+    }
   }
 
   /** Makes all writes durable, in a hurry. It also hurries a gentle flush that is ahead of it. */

@@ -31,8 +31,10 @@ public final class Rocks implements AutoCloseable {
   /** Why a database is opened. */
   public enum Use {
     SERVE,
-    /** To read or prune a checkpoint: nothing is compacted, and files are deleted at once. */
-    COPY
+    /** To read or make a copy: nothing is compacted, and files are deleted at once. */
+    COPY,
+    /** Like {@link #COPY}, but missing files are let pass, so that their family can be dropped. */
+    MEND
   }
 
   /** Work on the open database that gives a result. */
@@ -62,6 +64,9 @@ public final class Rocks implements AutoCloseable {
   public Rocks(Path folder, Tuning tuning, Use use) {
     repeatable = tuning.repeatable();
     Failures.run(() -> Folders.create(folder));
+    if (use == Use.SERVE) {
+      Failures.run(() -> ImportMark.dropMarked(folder, tuning));
+    }
     try {
       DBOptions options = own(tuning.database());
       trash = new Trash(folder);
@@ -70,7 +75,7 @@ public final class Rocks implements AutoCloseable {
         options.setSstFileManager(trash.manager()).setRateLimiter(throttle.limiter());
       } else {
         // Otherwise closing waits for its deletions, which queue behind every store's flushes.
-        options.setAvoidUnnecessaryBlockingIO(false);
+        options.setAvoidUnnecessaryBlockingIO(false).setParanoidChecks(use != Use.MEND);
       }
       List<Long> numbers = familiesIn(folder);
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -87,7 +92,7 @@ public final class Rocks implements AutoCloseable {
       for (int i = 0; i < numbers.size(); i++) {
         opened.put(numbers.get(i), handles.get(i));
       }
-      families = new Families(this, tuning, opened);
+      families = new Families(this, tuning, use, opened);
     } catch (RocksDBException e) {
       owned.forEach(AbstractNativeReference::close);
       throw Failures.of(e);
@@ -112,6 +117,7 @@ public final class Rocks implements AutoCloseable {
     Set<Long> numbers =
         new TreeSet<>(List.of(Space.RECORDS_FAMILY, Space.LOG_FAMILY, Space.SHARED_FAMILY));
     if (Files.exists(folder.resolve("CURRENT"))) {
+      Families.requireManifest(folder);
       numbers.addAll(Families.listedIn(folder));
     }
     return List.copyOf(numbers);

@@ -109,7 +109,7 @@ public final class Tuning implements AutoCloseable {
   }
 
   ColumnFamilyOptions familyOptions(long family, Rocks.Use use) {
-    if (use == Rocks.Use.COPY) {
+    if (use != Rocks.Use.SERVE) {
       return idleFamily;
     }
     return family == Space.LOG_FAMILY ? logFamily : treeFamily;

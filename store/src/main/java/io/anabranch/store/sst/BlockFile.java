@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a table's blocks, checks them and decompresses them. */
 final class BlockFile implements AutoCloseable {
@@ -17,7 +19,11 @@ final class BlockFile implements AutoCloseable {
   private final Decoder in = new Decoder();
 
   /** What a reader needs of a table's footer and properties. */
-  record Contents(Format.Handle index, boolean indexKeysTagged) {}
+  record Contents(
+      Format.Handle index,
+      boolean indexKeysTagged,
+      Format.@Nullable Handle filter,
+      Format.@Nullable Handle deletedRanges) {}
 
   BlockFile(Path path) {
     this.path = path;
@@ -31,25 +37,44 @@ final class BlockFile implements AutoCloseable {
         || footer[0] != Format.XXH3_CHECKSUM) {
       throw damaged("has an unknown footer");
     }
-    Format.Handle names = Format.Handle.read(in.at(footer, 1));
-    Format.Handle index = Format.Handle.read(in);
-    Format.Handle properties = Format.Handle.read(lookUp(names, Format.PROPERTIES));
-    if (lookUp(properties, Format.INDEX_TYPE).varint() != Format.TWO_LEVEL_INDEX
-        || lookUp(properties, Format.INDEX_VALUES_UNSIZED).varint() == 0) {
+    Format.Handle names = footerHandle(in.at(footer, 1));
+    Format.Handle index = footerHandle(in);
+    Format.Handle properties = Format.Handle.read(require(names, Format.PROPERTIES));
+    if (require(properties, Format.INDEX_TYPE).varint() != Format.TWO_LEVEL_INDEX
+        || require(properties, Format.INDEX_VALUES_UNSIZED).varint() == 0) {
       throw damaged("has an unknown kind of index");
     }
-    return new Contents(index, lookUp(properties, Format.INDEX_KEYS_UNTAGGED).varint() == 0);
+    return new Contents(
+        index,
+        require(properties, Format.INDEX_KEYS_UNTAGGED).varint() == 0,
+        find(names, Format.FILTER).map(Format.Handle::read).orElse(null),
+        find(names, Format.DELETED_RANGES).map(Format.Handle::read).orElse(null));
   }
 
-  private Decoder lookUp(Format.Handle block, String name) {
+  /** No checksum covers the footer, so its numbers may be anything. */
+  private Format.Handle footerHandle(Decoder footer) {
+    long fileBytes = Failures.call(channel::size);
+    long offset = footer.varint();
+    long size = footer.varint();
+    if (offset < 0 || size < 0 || size > Math.min(fileBytes - offset, Integer.MAX_VALUE / 2)) {
+      throw damaged("has a footer that points outside it");
+    }
+    return new Format.Handle(offset, (int) size);
+  }
+
+  private Decoder require(Format.Handle block, String name) {
+    return find(block, name).orElseThrow(() -> damaged("lacks " + name));
+  }
+
+  private Optional<Decoder> find(Format.Handle block, String name) {
     for (BlockReader entries = new BlockReader().load(this, block); entries.hasNext(); ) {
       entries.next();
       if (name.equals(new String(entries.key(), 0, entries.keyLength(), StandardCharsets.UTF_8))) {
         Span value = entries.value(new Span());
-        return new Decoder().at(value.array(), value.from());
+        return Optional.of(new Decoder().at(value.array(), value.from()));
       }
     }
-    throw damaged("lacks " + name);
+    return Optional.empty();
   }
 
   /** Replaces the content of a buffer with a block. */

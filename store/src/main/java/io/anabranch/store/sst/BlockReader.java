@@ -9,6 +9,9 @@ final class BlockReader {
   /** The bits above the count of restarts are flags. */
   private static final int RESTART_COUNT_MASK = (1 << 28) - 1;
 
+  /** The one flag that is only a hint for searches, and leaves the layout as it is. */
+  private static final int UNIFORM_KEYS = 1 << 29;
+
   private final Encoder block = new Encoder();
   private final Decoder in = new Decoder();
   private int end;
@@ -21,9 +24,11 @@ final class BlockReader {
   BlockReader load(BlockFile file, Format.Handle handle) {
     file.read(handle, block);
     int countAt = block.length() - Integer.BYTES;
-    end =
-        countAt
-            - ((int) Format.INT.get(block.array(), countAt) & RESTART_COUNT_MASK) * Integer.BYTES;
+    int count = (int) Format.INT.get(block.array(), countAt);
+    if ((count & ~RESTART_COUNT_MASK & ~UNIFORM_KEYS) != 0) {
+      throw file.damaged("has a block of an unknown layout at " + handle.offset());
+    }
+    end = countAt - (count & RESTART_COUNT_MASK) * Integer.BYTES;
     in.at(block.array(), 0);
     return this;
   }

@@ -37,6 +37,9 @@ final class Format {
   static final int VALUE = 1;
 
   static final String PROPERTIES = "rocksdb.properties";
+  static final String FILTER_POLICY = "rocksdb.BuiltinBloomFilter";
+  static final String FILTER = "partitionedfilter." + FILTER_POLICY;
+  static final String DELETED_RANGES = "rocksdb.range_del";
   static final String INDEX_TYPE = "rocksdb.block.based.table.index.type";
   static final String INDEX_KEYS_UNTAGGED = "rocksdb.index.key.is.user.key";
   static final String INDEX_VALUES_UNSIZED = "rocksdb.index.value.is.delta.encoded";

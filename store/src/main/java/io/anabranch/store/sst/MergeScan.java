@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one key range of a space straight from tables, as RocksDB would: the newest version of each
- * key, unless that is a deletion. It ignores deleted ranges, which only ever cover unused spaces.
+ * key, unless that is a deletion. It refuses keys that were deleted by range.
  */
 public final class MergeScan implements Scan {
   /** The sequence number that hides no entry. */

@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.TableFile;
@@ -44,7 +45,7 @@ final class TableCursor implements AutoCloseable {
         return false;
       }
       keyTaken &= entries.repeated();
-      tag = (long) Format.LONG.get(entries.key(), entries.keyLength() - Format.TAG_BYTES);
+      tag = tagOf(entries);
       if (!keyTaken
           && sequence() <= mostSequence
           && (!atEdge || compare(entries, Format.TAG_BYTES, from) >= 0)) {
@@ -75,6 +76,9 @@ final class TableCursor implements AutoCloseable {
       opened = true;
       BlockFile.Contents contents = file.contents();
       indexTagBytes = contents.indexKeysTagged() ? Format.TAG_BYTES : 0;
+      if (contents.deletedRanges() != null) {
+        refuseDeletedRanges(contents.deletedRanges());
+      }
       partitions.load(file, contents.index());
     }
     while (partitions.hasNext()) {
@@ -84,6 +88,22 @@ final class TableCursor implements AutoCloseable {
       }
     }
     return false;
+  }
+
+  /** Only unused spaces are deleted by range. Read without its deletion, a row would come back. */
+  private void refuseDeletedRanges(Format.Handle block) {
+    for (BlockReader ranges = new BlockReader().load(file, block); ranges.hasNext(); ) {
+      ranges.next();
+      if (tagOf(ranges) >>> Byte.SIZE <= mostSequence
+          && compare(ranges, Format.TAG_BYTES, to) < 0
+          && ranges.value(new Span()).compareTo(Span.of(Bytes.wrap(from))) > 0) {
+        throw file.damaged("deletes a range of the keys that are being read");
+      }
+    }
+  }
+
+  private static long tagOf(BlockReader entry) {
+    return (long) Format.LONG.get(entry.key(), entry.keyLength() - Format.TAG_BYTES);
   }
 
   private static int compare(BlockReader entry, int tagBytes, byte[] bound) {

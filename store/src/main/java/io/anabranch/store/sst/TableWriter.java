@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
   private static final int PARTITION_BYTES = 4 << 10;
   private static final int RESTART_INTERVAL = 16;
-  private static final String FILTER_POLICY = "rocksdb.BuiltinBloomFilter";
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int EXTERNAL_FILE_VERSION = 2;
 
@@ -119,9 +118,9 @@ public final class TableWriter implements AutoCloseable {
     properties.number("rocksdb.tail.start.offset", output.offset());
     if (filter != null) {
       long start = output.offset();
-      names.handle("partitionedfilter." + FILTER_POLICY, write(filterPartitions));
+      names.handle(Format.FILTER, write(filterPartitions));
       properties
-          .text("rocksdb.filter.policy", FILTER_POLICY)
+          .text("rocksdb.filter.policy", Format.FILTER_POLICY)
           .number("rocksdb.num.filter_entries", entries)
           .number("rocksdb.filter.size", output.offset() - start);
     }

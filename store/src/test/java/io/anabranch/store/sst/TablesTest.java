@@ -204,6 +204,33 @@ class TablesTest {
   }
 
   @Test
+  void keysThatWereDeletedByRangeAreRefused() {
+    change(new SplittableRandom(1));
+    rocks.families().flush();
+    Compactions.deleteUncompacted(rocks, space.family(), SLOT, SLOT + 1);
+    rocks.families().flush();
+    assertThatThrownBy(
+            () -> read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+        .hasMessageContaining("deletes a range");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {28, 30, 31})
+  void aBlockOfAnotherLayoutIsRefused(int flag) {
+    Path table = folder.resolve("flagged.sst");
+    Format.Handle block;
+    try (var output = new BlockOutput(table)) {
+      Encoder content = new Encoder().fixed32(0).fixed32(1 << flag | 1);
+      block = output.add(content.array(), content.length());
+      output.finish(block, block);
+    }
+    try (var file = new BlockFile(table)) {
+      assertThatThrownBy(() -> new BlockReader().load(file, block))
+          .hasMessageContaining("unknown layout");
+    }
+  }
+
+  @Test
   void aFileThatIsCutShortIsReportedAsDamaged() throws IOException {
     rocks
         .families()

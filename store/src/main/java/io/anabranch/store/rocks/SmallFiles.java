@@ -1,0 +1,65 @@
+package io.anabranch.store.rocks;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.LevelMetaData;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
+import org.rocksdb.Status;
+
+/**
+ * Joins runs of small files. RocksDB moves a file that overlaps no other down as it is, so where
+ * keys only rise, as in the change log, every flush would leave one more file open for good.
+ */
+final class SmallFiles {
+  private static final long SMALL_BYTES = 1 << 20;
+  private static final int SHORTEST_RUN = 4;
+
+  /** Bounds the work of one call, for a store that has gathered many. */
+  private static final int LONGEST_RUN = 64;
+
+  private SmallFiles() {}
+
+  /** Joins the first run of each level but the top one, which RocksDB keeps short. Blocks. */
+  static void join(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
+    for (LevelMetaData level : db.getColumnFamilyMetaData(family).levels()) {
+      List<String> run = firstRun(level.files());
+      if (level.level() > 0 && run.size() >= SHORTEST_RUN) {
+        compact(db, family, run, level.level());
+      }
+    }
+  }
+
+  private static List<String> firstRun(List<SstFileMetaData> files) {
+    List<String> run = new ArrayList<>();
+    for (SstFileMetaData file : files) {
+      if (file.size() < SMALL_BYTES && !file.beingCompacted() && run.size() < LONGEST_RUN) {
+        run.add(file.fileName());
+      } else if (run.size() >= SHORTEST_RUN) {
+        break;
+      } else {
+        run.clear();
+      }
+    }
+    return run;
+  }
+
+  private static void compact(RocksDB db, ColumnFamilyHandle family, List<String> run, int level)
+      throws RocksDBException {
+    try (var options = new CompactionOptions().setCompression(CompressionType.LZ4_COMPRESSION)) {
+      db.compactFiles(options, family, run, level, -1, null);
+    } catch (RocksDBException e) {
+      // These two say that another compaction took one of the files first.
+      Status status = e.getStatus();
+      if (status == null
+          || (status.getCode() != Status.Code.Aborted
+              && status.getCode() != Status.Code.InvalidArgument)) {
+        throw e;
+      }
+    }
+  }
+}
