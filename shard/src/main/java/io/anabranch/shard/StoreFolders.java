@@ -35,22 +35,27 @@ final class StoreFolders {
     this.loop = loop;
   }
 
-  /** Opens the store. One that is damaged is set aside, and the leader will send another. */
+  /**
+   * Opens the newest store that is sound, and only then deletes the older ones. One that is damaged
+   * is set aside. If none is left the store is empty, and the leader will send another.
+   */
   Store open() {
     try {
       DurableFiles.createFolder(parent);
-      deleteOld();
       Path folder = folder(newest());
+      boolean existed = Files.exists(folder);
       try {
-        return storage.open(folder, loop);
+        Store store = storage.open(folder, loop);
+        deleteOld();
+        return store;
       } catch (StoreException e) {
-        if (e.kind() != StoreException.Kind.DAMAGED) {
+        if (e.kind() != StoreException.Kind.DAMAGED || !existed) {
           throw e;
         }
         LOG.error("{} is damaged, and is moved to {}", folder, aside, e);
         DurableFiles.delete(aside);
         DurableFiles.move(folder, aside);
-        return storage.open(folder, loop);
+        return open();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -73,12 +78,19 @@ final class StoreFolders {
     return Done.DONE;
   }
 
-  /** Makes a snapshot the store, and opens it. */
+  /** Makes a snapshot the store, and opens it. One that does not open is deleted. */
   Store adopt(Path snapshot) {
     try {
       Path folder = folder(newest() + 1);
       DurableFiles.move(snapshot, folder);
-      return storage.open(folder, loop);
+      try {
+        return storage.open(folder, loop);
+      } catch (RuntimeException e) {
+        // It is moved first, since a crash could leave part of it to be taken for the store.
+        DurableFiles.move(folder, snapshot);
+        DurableFiles.delete(snapshot);
+        throw e;
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

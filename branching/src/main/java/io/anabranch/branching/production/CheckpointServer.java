@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -36,10 +37,24 @@ final class CheckpointServer implements AutoCloseable {
   private static final int MAX_CHECKPOINTS = 2;
 
   private static final Duration CATCH_UP = Duration.ofSeconds(1);
+
+  /** Each checkpoint flushes the store, so a branch node gets a few at once and then must wait. */
+  private static final int CHECKPOINT_BURST = 5;
+
+  private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(5);
+
+  /** An inspection reads the whole store, so complaints get no more than this, on average. */
+  private static final long INSPECTED_BYTES_PER_SECOND = 8 << 20;
+
+  private static final Duration LEAST_INSPECTION_PERIOD = Duration.ofSeconds(10);
+
   private final NodeId self;
   private final Path root;
   private final Leases<String, Path> leases;
   private final Transport.Registration files;
+
+  /** The size of the last checkpoint, or 0 if a complaint has been heard since it was made. */
+  private final AtomicLong lentBytes = new AtomicLong();
 
   CheckpointServer(
       ShardHost host,
@@ -55,6 +70,8 @@ final class CheckpointServer implements AutoCloseable {
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
             .lend(LogServer.READERS, leases::use);
+    var checkpoints = new Allowance(host.scheduler()::nanos, CHECKPOINT_BURST);
+    var inspections = new Allowance(host.scheduler()::nanos, 1);
     handlers.serve(
         FeedRequests.LeaseCheckpoint.class,
         LogServer.READERS,
@@ -70,6 +87,9 @@ final class CheckpointServer implements AutoCloseable {
                 if (!current.getAsBoolean()) {
                   throw new CallException.NotDelivered(self + " is behind");
                 }
+                if (!checkpoints.take(CHECKPOINT_PERIOD)) {
+                  throw new CallException.NotDelivered(self + " has just made several seeds");
+                }
                 Store store = data.get().store();
                 String id = Long.toHexString(host.scheduler().random().nextLong());
                 return host.scheduler().offload(() -> checkpoint(store, id));
@@ -84,7 +104,11 @@ final class CheckpointServer implements AutoCloseable {
         FeedRequests.InspectFiles.class,
         LogServer.READERS,
         _ -> {
-          host.inspect();
+          long bytes = lentBytes.getAndSet(0);
+          Duration period = LEAST_INSPECTION_PERIOD.plusSeconds(bytes / INSPECTED_BYTES_PER_SECOND);
+          if (bytes > 0 && inspections.take(period)) {
+            host.inspect();
+          }
           return CompletableFuture.completedFuture(Done.DONE);
         });
     handlers.serve(
@@ -99,10 +123,12 @@ final class CheckpointServer implements AutoCloseable {
     Map<Bytes, Bytes> meta =
         store.export(folder, List.of(ProductionData.TAIL.key(), ProductionData.STATE.key()));
     leases.grant(id, folder);
+    FileManifest manifest = FileManifest.of(id, folder);
+    lentBytes.set(manifest.totalBytes());
     Failpoints.reach("seed.checkpointed");
     return new FeedRequests.Checkpoint(
         self,
-        FileManifest.of(id, folder),
+        manifest,
         read(meta, ProductionData.TAIL).orElse(LogTail.START),
         read(meta, ProductionData.STATE).orElse(ProductionData.State.NONE).tables());
   }

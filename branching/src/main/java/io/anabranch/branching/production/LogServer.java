@@ -20,17 +20,37 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Hands the change log to the mirror. It keeps nothing for a reader, so none can stall production.
  */
-record LogServer(
-    ShardHost host, Supplier<ProductionData> data, Waiters waiters, BooleanSupplier leading) {
+final class LogServer {
   static final Set<NodeKind> READERS = Set.of(NodeKind.BRANCH_SHARD);
   private static final int PAGE_BYTES = 1 << 20;
   private static final int SLICE_BYTES = 16 << 20;
+
+  private final ShardHost host;
+  private final Supplier<ProductionData> data;
+  private final Waiters waiters;
+  private final BooleanSupplier leading;
+  private final Semaphore firstRead = new Semaphore(1);
+  private final PacedReads repeatedReads;
+
+  /** The last position that has been read. */
+  private final AtomicLong furthest = new AtomicLong();
+
+  LogServer(
+      ShardHost host, Supplier<ProductionData> data, Waiters waiters, BooleanSupplier leading) {
+    this.host = host;
+    this.data = data;
+    this.waiters = waiters;
+    this.leading = leading;
+    repeatedReads = new PacedReads(host.scheduler());
+  }
 
   void register(Handlers handlers) {
     handlers.serve(FeedRequests.ReadLog.class, READERS, this::read);
@@ -71,18 +91,26 @@ record LogServer(
       return CompletableFuture.completedFuture(
           new FeedRequests.LogPage(first, last, 0, new LogRun(Bytes.EMPTY)));
     }
-    return host.scheduler()
-        .offload(() -> {
-          // Only an entry that is a page by itself can be larger than a slice.
-          LogRun run = LogRun.of(Lists.transform(entries(store, read.from()), LogEntry::new));
-          byte[] whole = run.bytes().array();
-          if (whole.length <= SLICE_BYTES) {
-            return new FeedRequests.LogPage(first, last, 0, run);
-          }
-          int end = Math.min(whole.length, read.offset() + SLICE_BYTES);
-          Bytes slice = Bytes.wrap(Arrays.copyOfRange(whole, read.offset(), end));
-          return new FeedRequests.LogPage(first, last, whole.length - end, new LogRun(slice));
-        });
+    Supplier<FeedRequests.LogPage> page = () -> readPage(store, read, first, last);
+    // First reads cannot outrun production's own writes, so only repeated ones are slowed.
+    return read.from() > furthest.get() && firstRead.tryAcquire()
+        ? host.scheduler().offload(page).whenComplete((_, _) -> firstRead.release())
+        : repeatedReads.run(page, done -> (long) done.run().bytes().length() + done.bytesLeft());
+  }
+
+  private FeedRequests.LogPage readPage(
+      Store store, FeedRequests.ReadLog read, long first, long last) {
+    List<Bytes> entries = entries(store, read.from());
+    furthest.accumulateAndGet(read.from() + entries.size() - 1, Math::max);
+    // Only an entry that is a page by itself can be larger than a slice.
+    LogRun run = LogRun.of(Lists.transform(entries, LogEntry::new));
+    byte[] whole = run.bytes().array();
+    if (whole.length <= SLICE_BYTES) {
+      return new FeedRequests.LogPage(first, last, 0, run);
+    }
+    int end = Math.min(whole.length, read.offset() + SLICE_BYTES);
+    Bytes slice = Bytes.wrap(Arrays.copyOfRange(whole, read.offset(), end));
+    return new FeedRequests.LogPage(first, last, whole.length - end, new LogRun(slice));
   }
 
   private List<Bytes> entries(Store store, long from) {

@@ -24,10 +24,13 @@ final class PinServer implements AutoCloseable {
 
   private record Pin(Snapshot snapshot, Tables tables) {}
 
+  private record Scanned(FeedRequests.Run run, long bytes) {}
+
   private final Leases<Long, Pin> pins;
 
   PinServer(ShardHost host, Supplier<ProductionData> data, Handlers handlers) {
     pins = new Leases<>(host, MAX_PINS, pin -> pin.snapshot().close());
+    var reads = new PacedReads(host.scheduler());
     handlers.serveAsLeader(
         FeedRequests.Pin.class,
         LogServer.READERS,
@@ -47,7 +50,7 @@ final class PinServer implements AutoCloseable {
                       new SqlException(
                           SqlState.SERIALIZATION_FAILURE,
                           "production no longer holds the view that was being verified"));
-          return host.scheduler().offload(() -> run(pin, read));
+          return reads.run(() -> run(pin, read), Scanned::bytes).thenApply(Scanned::run);
         });
     handlers.serve(
         FeedRequests.Unpin.class,
@@ -55,7 +58,7 @@ final class PinServer implements AutoCloseable {
         unpin -> CompletableFuture.completedFuture(pins.release(unpin.id())));
   }
 
-  private static FeedRequests.Run run(Pin pin, FeedRequests.ReadPinned read) {
+  private static Scanned run(Pin pin, FeedRequests.ReadPinned read) {
     NavigableMap<Bytes, Bytes> rows = new TreeMap<>();
     long digest = 0;
     long bytes = 0;
@@ -65,7 +68,8 @@ final class PinServer implements AutoCloseable {
             .scan(new KeyRange(read.from(), null), false)) {
       while (cursor.next()) {
         if (bytes >= RUN_BYTES) {
-          return new FeedRequests.Run(new KeyRange(read.from(), cursor.key()), digest, rows);
+          return new Scanned(
+              new FeedRequests.Run(new KeyRange(read.from(), cursor.key()), digest, rows), bytes);
         }
         digest += Digests.of(cursor);
         bytes += cursor.key().length() + cursor.value().length();
@@ -74,7 +78,7 @@ final class PinServer implements AutoCloseable {
         }
       }
     }
-    return new FeedRequests.Run(new KeyRange(read.from(), null), digest, rows);
+    return new Scanned(new FeedRequests.Run(new KeyRange(read.from(), null), digest, rows), bytes);
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class Checkpoints {
    * not change. Blocks.
    */
   public static void stage(Store store, Path checkpoint, Map<TreeId, TreeId> trees) {
-    Path links = checkpoint.resolveSibling(checkpoint.getFileName() + ".open");
+    Path links = links(checkpoint);
     Folders.delete(links);
     try {
       Folders.create(links);
@@ -40,6 +40,10 @@ public final class Checkpoints {
     } finally {
       Folders.delete(links);
     }
+  }
+
+  private static Path links(Path checkpoint) {
+    return checkpoint.resolveSibling(checkpoint.getFileName() + ".open");
   }
 
   /**
@@ -62,6 +66,8 @@ public final class Checkpoints {
 
   /** Returns what there is to delete, in order. */
   private static List<Path> moveAside(Path checkpoint, Path trash) {
+    // A crash at the end of staging leaves these.
+    Folders.delete(links(checkpoint));
     return checkpoint.toFile().renameTo(trash.toFile())
         ? Stream.concat(Folders.list(trash).stream(), Stream.of(trash)).toList()
         : List.of();

@@ -12,7 +12,10 @@ import java.util.function.Consumer;
 public final class Leases<K, V> implements AutoCloseable {
   private static final Duration TERM = Duration.ofSeconds(60);
 
-  private record Lease<V>(V value, long renewedAtNanos) {}
+  /** What is held keeps disk from being freed, so even a reader that goes on loses it at last. */
+  private static final Duration LONGEST_LIFE = Duration.ofHours(24);
+
+  private record Lease<V>(V value, long grantedAtNanos, long renewedAtNanos) {}
 
   private final ShardHost host;
   private final Duration term;
@@ -36,15 +39,20 @@ public final class Leases<K, V> implements AutoCloseable {
     if (leases.size() >= capacity) {
       release(leases.firstEntry().getKey());
     }
-    leases.put(key, new Lease<>(value, host.scheduler().nanos()));
+    long now = host.scheduler().nanos();
+    leases.put(key, new Lease<>(value, now, now));
     expire(key);
   }
 
   /** Renews a lease and returns what it holds. */
   public synchronized Optional<V> use(K key) {
-    Optional<V> value = Optional.ofNullable(leases.get(key)).map(Lease::value);
-    value.ifPresent(held -> leases.putLast(key, new Lease<>(held, host.scheduler().nanos())));
-    return value;
+    Lease<V> lease = leases.get(key);
+    long now = host.scheduler().nanos();
+    if (lease == null || now - lease.grantedAtNanos() > LONGEST_LIFE.toNanos()) {
+      return Optional.empty();
+    }
+    leases.putLast(key, new Lease<>(lease.value(), lease.grantedAtNanos(), now));
+    return Optional.of(lease.value());
   }
 
   public synchronized Done release(K key) {

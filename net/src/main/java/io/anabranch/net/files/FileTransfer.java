@@ -2,6 +2,7 @@ package io.anabranch.net.files;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
+import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 
@@ -43,6 +45,11 @@ public final class FileTransfer {
       super("no source holds " + id);
     }
   }
+
+  private static final int MOST_PIECES_WAITING = 1024;
+
+  /** A piece of any size costs the opening of its file. */
+  private static final int LEAST_BYTES_CHARGED = 4 << 10;
 
   private final Transport transport;
   private final Scheduler scheduler;
@@ -71,16 +78,22 @@ public final class FileTransfer {
   public Transport.Registration lend(
       Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
     var pace = new LendingPace(purpose.leastBytesPerSecond, scheduler.nanos());
+    var places = new Semaphore(MOST_PIECES_WAITING);
     return transport.serve(
         group,
         Chunks.Read.class,
         readers,
         (_, read) -> {
-          Duration wait =
-              pace.reserve(read.length(), scheduler.nanos(), scheduler.spareProcessors());
-          return wait.isZero()
-              ? answer(read, folders)
-              : scheduler.after(wait).thenCompose(_ -> answer(read, folders));
+          if (!places.tryAcquire()) {
+            throw new CallException.NotDelivered("too many pieces are waiting to be read");
+          }
+          int charged = Math.max(read.length(), LEAST_BYTES_CHARGED);
+          Duration wait = pace.reserve(charged, scheduler.nanos(), scheduler.spareProcessors());
+          CompletableFuture<Bytes> piece =
+              wait.isZero()
+                  ? answer(read, folders)
+                  : scheduler.after(wait).thenCompose(_ -> answer(read, folders));
+          return piece.whenComplete((_, _) -> places.release());
         });
   }
 

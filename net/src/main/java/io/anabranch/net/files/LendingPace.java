@@ -7,7 +7,7 @@ import java.time.Duration;
  * Spaces out the pieces that a replica sends, to fit the processor time that its machine can spare.
  * Much of the cost is the kernel's, which no thread priority holds back.
  */
-final class LendingPace {
+public final class LendingPace {
   private static final long BYTES_PER_PROCESSOR_SECOND = 128 << 20;
   private static final long STEP_NANOS = SpareRate.STEP.toNanos();
 
@@ -23,14 +23,14 @@ final class LendingPace {
   private long steppedAt;
   private long freeAt;
 
-  LendingPace(long leastBytesPerSecond, long now) {
+  public LendingPace(long leastBytesPerSecond, long now) {
     this.leastBytesPerSecond = leastBytesPerSecond;
     steppedAt = now - PAUSE_NANOS;
     freeAt = now;
   }
 
   /** Returns how long a piece must wait for its turn. */
-  synchronized Duration reserve(int bytes, long now, double spareProcessors) {
+  public synchronized Duration reserve(int bytes, long now, double spareProcessors) {
     if (now - steppedAt >= PAUSE_NANOS) {
       rate = new SpareRate(BYTES_PER_PROCESSOR_SECOND);
     }

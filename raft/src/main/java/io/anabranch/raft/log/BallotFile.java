@@ -17,6 +17,8 @@ final class BallotFile implements java.io.Closeable {
     if (file.size() < 2 * SLOT_BYTES) {
       file.write(file.size(), ByteBuffer.allocate(2 * SLOT_BYTES - (int) file.size()));
     }
+    // Writing it again covers a sync that failed before the restart, as in Segment.recover.
+    file.write(0, file.read(0, 2 * SLOT_BYTES));
     file.sync();
     for (int offset = 0; offset <= SLOT_BYTES; offset += SLOT_BYTES) {
       Slot slot = Frames.read(Slot.class, file.read(offset, SLOT_BYTES));

@@ -55,17 +55,21 @@ final class Segment {
 
   /** Reads a segment up to its first bad record. Returns null if its header is bad. */
   static @Nullable Segment recover(String name, Disk.File file) throws IOException {
-    // What a killed process wrote is readable but may not be durable yet.
-    file.sync();
     ByteBuffer content = file.read(0, Math.toIntExact(file.size()));
     Header header = Frames.read(Header.class, content);
     if (header == null) {
       return null;
     }
     var segment = new Segment(name, file, header);
-    while (segment.isRecord(content, segment.usedBytes())) {
-      segment.track(parse(content, segment.usedBytes()));
+    int lastWriteAt = HEADER_BYTES;
+    for (int at = HEADER_BYTES; segment.isRecord(content, at); at = segment.usedBytes()) {
+      lastWriteAt = content.get(at + BEGINS_WRITE_AT) == 1 ? at : lastWriteAt;
+      segment.track(parse(content, at));
     }
+    // The last write is readable but may not be durable. A sync alone would not make it so: once a
+    // sync has failed, Linux counts the pages as written and keeps them in its cache.
+    file.write(lastWriteAt, content.slice(lastWriteAt, segment.usedBytes() - lastWriteAt));
+    file.sync();
     // A write starts only when the one before is synced, so a crash cannot have torn a record that
     // a later write follows.
     for (int at = segment.usedBytes(); at < content.limit() && !segment.damaged; at++) {

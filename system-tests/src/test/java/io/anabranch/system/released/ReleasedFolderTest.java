@@ -3,15 +3,20 @@ package io.anabranch.system.released;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.anabranch.base.Folders;
 import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +52,23 @@ class ReleasedFolderTest {
       cluster.ok("branch", "create", "later");
       assertThat(folder.rows("later", "entries")).isEqualTo(folder.rows(PRODUCTION, "entries"));
       cluster.ok("branch", "verify", "later");
+    }
+  }
+
+  /** That version's seeds held all of production's records. */
+  @Test
+  void aSeedThatWasUnderWayEndsAndLeavesNoVerifierOfProduction() throws Exception {
+    try (var folder = ReleasedFolder.unpack("seeding")) {
+      TestCluster cluster = folder.cluster();
+      Path seeds = cluster.folder().resolve("data/branch-1/shard-0/role/seeds");
+      assertThat(seeds).isNotEmptyDirectory();
+      cluster.up();
+      await().atMost(Duration.ofMinutes(1)).until(() -> cluster.run("url", "b").exitCode() == 0);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .untilAsserted(() -> folder.assertRows("b", "t", PRODUCTION));
+      await().atMost(Duration.ofMinutes(1)).until(() -> Folders.list(seeds).isEmpty());
     }
   }
 
