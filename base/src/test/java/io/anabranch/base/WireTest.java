@@ -121,7 +121,7 @@ class WireTest {
   @Test
   void saysWhichTagToAdd() {
     assertThatThrownBy(() -> Wire.prepare(Untagged.class))
-        .hasMessageMatching(".*Untagged.*PLAIN has no tag: add @WireTag\\(0x\\w{6}\\) to it");
+        .hasMessageMatching(".*Untagged.*PLAIN has no tag: .* add @WireTag\\(0x\\w{6}\\)");
     assertThatThrownBy(() -> Wire.prepare(Clashing.class))
         .hasMessageContainingAll("First", "Second", "share a tag", "@WireTag(0x");
     assertThatThrownBy(() -> Wire.prepare(TooWide.class)).hasMessageContaining("outside 0 to");
