@@ -61,16 +61,16 @@ class FunctionsMatchPostgresTest {
       other|uuid|00000000-0000-0000-0000-000000000001;f0000000-0000-4000-8000-000000000000
       bytes|bytea|\\x;\\x00ff5c41
       unit|text|microseconds;milliseconds;second;minute;hour;day;week;month;quarter;year;decade;century;millennium
-      field|text|dow;isodow;doy;isoyear;epoch;timezone;bogus
-      zone|text|UTC;Asia/Kolkata;europe/paris;PST;UTC+3;Mars/Olympus
+      field|text|dow;isodow;doy;isoyear;epoch;timezone;timezone_hour;timezone_minute;julian;bogus
+      zone|text|UTC;Asia/Kolkata;europe/paris;PST;UTC+3;MSK;Mars/Olympus
       template|text|YYYY-MM-DD HH24:MI:SS.US;FMDay, FMDD FMMonth YYYY;Dy mon YY HH12 AM;IYYY-IW-ID "week" Q DDD;YYYYMMDD"T"HH24MISS
       like|text|;%;a%;%l_o%;_;%b;\\%;%,%,%;H%D_;ab__
-      regex|text|^a;(l+)o;[[:upper:]]\\w;b$;a|a,b;,*;(;\\s+?
+      regex|text|^a;(l+)o;[[:upper:]]\\w;b$;a|a,b;,*;(;\\s+?;l*?(\\w{1,3});(.*?)(,+)(.*);(.*),(.*?);^(.*?)(l+)(.*)$;a.*?,|b+
       replacement|text|;[\\1];\\&\\\\
       flags|text|g;i;gi
       encoding|text|hex;base64;escape
       key|unknown|a;b;0
-      path|unknown|{};{a};{a,b,-1};{2,0};{"cc"};{9};{a,z}
+      path|unknown|{};{a};{a,b,-1};{2,0};{"cc"};{9};{a,z};{NULL};{a,null};{"NULL"};{a,}
       literal|unknown|1; 12 ;-1.5e3;1e400;abc;;yes;NULL;2024-02-30;2024-02-03T04:05:06.1234567+05:30;Jan 8, 1999;2024-01-01 24:00:00;1/8/1999 4:05 pm;2020-01-01 +00;1.5 years 2 weeks ago;P1Y2M3DT4H;1 2:03;1-2;{"b":1, "a":[1e2], "b":2};{a;"\\u0000";a\\\\b\\001;\\x0;{A0EEBC999C0B4EF8BB6D6BB9BD380A11}
       """;
 

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,7 +33,7 @@ class SqlMatchesPostgresTest {
 
   /** A script has a statement on each line. */
   @ParameterizedTest
-  @ValueSource(strings = {"expressions", "types", "statements"})
+  @ValueSource(strings = {"expressions", "types", "statements", "edges"})
   void scripts(String name) throws IOException, SQLException {
     try (var script = SqlMatchesPostgresTest.class.getResourceAsStream("/sql/" + name + ".sql")) {
       compare(
@@ -52,11 +53,29 @@ class SqlMatchesPostgresTest {
         "'now'::timestamp",
         "'aa' ~ '(a)\\1'",
         "'1'::money",
+        "time(2) '10:00'",
+        "bit varying(3) '101'",
+        "interval(2) '1 s'",
+        "extract(julian FROM date 'infinity')",
+        "to_char(now(), 'IDDD')",
+        "to_char(now(), 'Yyyy')",
         "to_char(now(), 'J')"
       })
   void whatIsNotSupportedIsRefusedAsSuch(String expression) throws SQLException {
     try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
       assertThat(answer(ours, "SELECT " + expression)).isEqualTo("error 0A000");
+    }
+  }
+
+  @Test
+  void aStatementHasItsOwnTimeWithinATransaction() throws SQLException, InterruptedException {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
+      ours.setAutoCommit(false);
+      String began = answer(ours, "SELECT now()");
+      Thread.sleep(5);
+      assertThat(answer(ours, "SELECT now()")).isEqualTo(began);
+      assertThat(answer(ours, "SELECT statement_timestamp() > now(), clock_timestamp() > now()"))
+          .endsWith("[[t, t]]");
     }
   }
 

@@ -29,6 +29,11 @@ final class Arguments {
     return call.revision() != null;
   }
 
+  /** Returns the same for a stable function, which is stored only with its session's settings. */
+  boolean sessionRevised() {
+    return frame.environment.revision() != null;
+  }
+
   int count() {
     return values.length;
   }
@@ -89,6 +94,10 @@ final class Arguments {
 
   long now() {
     return frame.environment.now();
+  }
+
+  long statementStart() {
+    return Objects.requireNonNullElse(frame.environment.statementStart(), now());
   }
 
   Zone zone() {

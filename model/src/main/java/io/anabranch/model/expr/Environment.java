@@ -11,17 +11,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param now the timestamp that now() gives
  * @param revision of the rules by which zones and times are read; see {@link Revisions}
+ * @param statementStart what statement_timestamp() gives, or null for the same as now()
  */
-public record Environment(long now, String timeZone, @Nullable Integer revision) {
+public record Environment(
+    long now, String timeZone, @Nullable Integer revision, @Nullable Long statementStart) {
   /** For expressions that are immutable, and so never look. */
   public static final Environment DEFAULT = new Environment(0, "UTC");
 
   public Environment(long now, String timeZone) {
-    this(now, timeZone, Revisions.CURRENT);
+    this(now, timeZone, Revisions.CURRENT, null);
   }
 
   public static Environment at(long epochMillis, String timeZone) {
     return new Environment(DateTimes.ofEpochMillis(epochMillis), timeZone);
+  }
+
+  /** Returns the environment of a statement that starts now, within this one's transaction. */
+  public Environment ofStatement(long epochMillis) {
+    return new Environment(
+        now, timeZone, revision, Math.max(now, DateTimes.ofEpochMillis(epochMillis)));
   }
 
   public Zone zone() {

@@ -21,21 +21,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The operators and functions of jsonb. There are no array types, so a path or a list of keys is
- * text in the form of an array literal, such as '{a,0}'.
- */
+/** The operators and functions of jsonb. */
 final class JsonFunctions {
-  private static final java.util.regex.Pattern ELEMENT =
-      java.util.regex.Pattern.compile(
-          "\\G\\s*+(?:\"((?:[^\"\\\\]|\\\\.)*+)\"\\s*+|([^\",{}\\\\]++))(?:,|$)");
-
   private JsonFunctions() {}
 
   static void defineIn(Library library) {
@@ -51,9 +45,9 @@ final class JsonFunctions {
                 ? null
                 : child(new Array(elements(a.json(0))), a.printed(1)));
     defineGetter(
-        library.define("#>", JSONB, JSONB, TEXT),
-        library.define("#>>", TEXT, JSONB, TEXT),
-        a -> follow(a.json(0), list(a.text(1))));
+        library.define("#>", JSONB, JSONB, TEXT).revised(JsonPaths.REVISED),
+        library.define("#>>", TEXT, JSONB, TEXT).revised(JsonPaths.REVISED),
+        a -> follow(a.json(0), JsonPaths.of(a)));
     defineGetter(
         library.define("jsonb_extract_path", JSONB, JSONB, TEXT, TEXT).variadic(),
         library.define("jsonb_extract_path_text", TEXT, JSONB, TEXT, TEXT).variadic(),
@@ -63,10 +57,12 @@ final class JsonFunctions {
     library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
     library
         .define("?|", BOOLEAN, JSONB, TEXT)
-        .as(a -> list(a.text(1)).stream().anyMatch(key -> has(a.json(0), key)));
+        .revised(JsonPaths.REVISED)
+        .as(a -> keys(a).anyMatch(key -> has(a.json(0), key)));
     library
         .define("?&", BOOLEAN, JSONB, TEXT)
-        .as(a -> list(a.text(1)).stream().allMatch(key -> has(a.json(0), key)));
+        .revised(JsonPaths.REVISED)
+        .as(a -> keys(a).allMatch(key -> has(a.json(0), key)));
     library.define("||", JSONB, JSONB, JSONB).as(a -> concatenate(a.json(0), a.json(1)));
     library.define("-", JSONB, JSONB, TEXT).as(a -> withoutKey(container(a.json(0)), a.text(1)));
     library
@@ -79,13 +75,16 @@ final class JsonFunctions {
                 false));
     library
         .define("#-", JSONB, JSONB, TEXT)
-        .as(a -> edit(container(a.json(0)), list(a.text(1)), null, false));
+        .revised(JsonPaths.REVISED)
+        .as(a -> editAtPath(a, null, false));
     library
         .define("jsonb_set", JSONB, JSONB, TEXT, JSONB)
-        .as(a -> edit(container(a.json(0)), list(a.text(1)), a.json(2), true));
+        .revised(JsonPaths.REVISED)
+        .as(a -> editAtPath(a, a.json(2), true));
     library
         .define("jsonb_set", JSONB, JSONB, TEXT, JSONB, BOOLEAN)
-        .as(a -> edit(container(a.json(0)), list(a.text(1)), a.json(2), a.bool(3)));
+        .revised(JsonPaths.REVISED)
+        .as(a -> editAtPath(a, a.json(2), a.bool(3)));
     library.define("jsonb_typeof", TEXT, JSONB).as(a -> a.json(0).typeName());
     library
         .define("jsonb_array_length", INTEGER, JSONB)
@@ -118,23 +117,9 @@ final class JsonFunctions {
         });
   }
 
-  private static List<String> list(String literal) {
-    String text = literal.strip();
-    boolean braced = text.startsWith("{") && text.endsWith("}");
-    String inner = braced ? text.substring(1, text.length() - 1).strip() : "";
-    List<String> elements = new ArrayList<>();
-    int end = 0;
-    for (var element = ELEMENT.matcher(inner); element.find(); end = element.end()) {
-      elements.add(
-          element.group(1) == null
-              ? element.group(2).strip()
-              : element.group(1).replaceAll("\\\\(.)", "$1"));
-    }
-    if (!braced || end < inner.length()) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + literal + "\"");
-    }
-    return elements;
+  /** Returns the keys that are asked for, of which a NULL is left out. */
+  private static Stream<String> keys(Arguments a) {
+    return JsonPaths.of(a).stream().filter(Objects::nonNull);
   }
 
   /** Returns an array's elements. Any other value counts as an array of itself. */
@@ -152,10 +137,10 @@ final class JsonFunctions {
     return value instanceof Members object ? object.members().get(step) : null;
   }
 
-  private static @Nullable Json follow(Json value, List<String> path) {
+  private static @Nullable Json follow(Json value, List<? extends @Nullable String> path) {
     Json found = value;
     for (String step : path) {
-      found = child(found, step);
+      found = step == null ? null : child(found, step);
     }
     return found;
   }
@@ -212,13 +197,27 @@ final class JsonFunctions {
         : edit(value, List.of(key), null, false);
   }
 
+  private static Json editAtPath(Arguments a, @Nullable Json replacement, boolean create) {
+    List<@Nullable String> path = JsonPaths.of(a);
+    if (!create && a.json(0) instanceof Members object && object.members().isEmpty()) {
+      return object;
+    }
+    return edit(container(a.json(0)), path, replacement, create);
+  }
+
   /** Replaces what a path leads to, or removes it if the replacement is null. */
   private static Json edit(
-      Json value, List<String> path, @Nullable Json replacement, boolean create) {
+      Json value,
+      List<? extends @Nullable String> path,
+      @Nullable Json replacement,
+      boolean create) {
     if (path.isEmpty() || (!create && elements(value).isEmpty())) {
       return value;
     }
     String step = path.getFirst();
+    if (step == null) {
+      throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a path element is null");
+    }
     Integer index = Ints.tryParse(step);
     if (value instanceof Array && index == null) {
       throw new SqlException(
@@ -290,6 +289,9 @@ final class JsonFunctions {
     for (int i = 0; i < a.count(); i += 2) {
       if (a.nullable(i) == null) {
         throw invalid("argument " + (i + 1) + ": key must not be null");
+      }
+      if (a.nullable(i) instanceof Json && a.sessionRevised()) {
+        throw invalid("key value must be scalar, not array, composite, or json");
       }
       Json key = toJson(a, i);
       members.put(key instanceof Json.Text text ? text.value() : key.toString(), toJson(a, i + 1));

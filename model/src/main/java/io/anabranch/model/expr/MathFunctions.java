@@ -57,7 +57,10 @@ final class MathFunctions {
     library
         .define("^ power pow", DOUBLE, DOUBLE, DOUBLE)
         .as(a -> power(a.floating(0), a.floating(1)));
-    library.define("sqrt", NUMERIC, NUMERIC).as(a -> root(a.numeric(0)));
+    library
+        .define("sqrt", NUMERIC, NUMERIC)
+        .revised(_ -> true)
+        .as(a -> root(a.numeric(0), a.revised() ? RoundingMode.DOWN : RoundingMode.HALF_UP));
     library.define("exp", NUMERIC, NUMERIC).as(a -> exponential(a.numeric(0)));
     library
         .define("ln", NUMERIC, NUMERIC)
@@ -81,9 +84,13 @@ final class MathFunctions {
         : Casts.checkedFloating(StrictMath.pow(base, exponent), exact, exact);
   }
 
-  private static BigDecimal root(BigDecimal number) {
+  /** The guard digits must be cut off: rounding them up can carry into the last digit kept. */
+  private static BigDecimal root(BigDecimal number, RoundingMode guard) {
     checkRoot(number.signum());
-    return inexact(2 * Numerics.weight(number) + 1, number::sqrt, number);
+    return inexact(
+        2 * Numerics.weight(number) + 1,
+        context -> number.sqrt(new MathContext(context.getPrecision(), guard)),
+        number);
   }
 
   private static BigDecimal exponential(BigDecimal exponent) {

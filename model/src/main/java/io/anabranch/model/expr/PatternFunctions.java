@@ -4,19 +4,14 @@ import static io.anabranch.model.type.Type.Kind.BOOLEAN;
 import static io.anabranch.model.type.Type.Kind.CHAR;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,38 +19,11 @@ import org.jspecify.annotations.Nullable;
  * while applying commits. The price is that back-references and lookaround are refused.
  */
 final class PatternFunctions {
-  private static final int CACHED_PATTERNS = 256;
   private static final int MAX_LIKE_STEPS = 100_000_000;
-  private static final int MAX_PATTERN_LENGTH = 4096;
-  private static final int MAX_REPEAT_PRODUCT = 100_000;
-  private static final java.util.regex.Pattern UNSUPPORTED =
-      java.util.regex.Pattern.compile("\\\\[1-9bBmM]|\\(\\?<?[=!]");
-  private static final java.util.regex.Pattern ESCAPE =
-      java.util.regex.Pattern.compile("\\\\.|\\(\\?<?[=!]|\\[\\^?]?(?:\\[:\\w+:]|\\\\.|[^]])*+]");
 
-  /** RE2's classes are ASCII only, and PostgreSQL's are not. */
-  private static final String WORD = "\\pL\\p{Nd}_";
-
-  private static final Map<String, String> CLASSES =
-      Map.of(
-          "\\w",
-          WORD,
-          "[:word:]",
-          WORD,
-          "[:alpha:]",
-          "\\pL",
-          "[:alnum:]",
-          "\\pL\\p{Nd}",
-          "[:upper:]",
-          "\\p{Lu}",
-          "[:lower:]",
-          "\\p{Ll}");
-  private static final java.util.regex.Pattern GROUP_REPEAT =
-      java.util.regex.Pattern.compile("\\)\\{(?:\\d*,)?(\\d{1,9}),?}");
-  private static final Cache<Regex, Pattern> COMPILED =
-      CacheBuilder.newBuilder().maximumSize(CACHED_PATTERNS).build();
-
-  private record Regex(String source, boolean ignoreCase) {}
+  /** Laziness changes what a pattern matches, and never whether it does. */
+  private static final Predicate<List<Expr>> LAZY =
+      Revisions.whenArgument(1, String.class, Regex::mayBeLazy);
 
   private PatternFunctions() {}
 
@@ -66,22 +34,19 @@ final class PatternFunctions {
       library
           .define("~~*", BOOLEAN, subject, TEXT)
           .as(a -> like(TextFunctions.lower(a.text(0)), TextFunctions.lower(a.text(1))));
-      library.define("~", BOOLEAN, subject, TEXT).as(a -> matcher(a.text(0), a.text(1), "").find());
-      library
-          .define("~*", BOOLEAN, subject, TEXT)
-          .as(a -> matcher(a.text(0), a.text(1), "i").find());
+      library.define("~", BOOLEAN, subject, TEXT).as(a -> matches(a, ""));
+      library.define("~*", BOOLEAN, subject, TEXT).as(a -> matches(a, "i"));
     }
     library.define("like_escape", TEXT, TEXT, TEXT).as(a -> withBackslashes(a.text(0), a.text(1)));
+    library.define("regexp_like", BOOLEAN, TEXT, TEXT).as(a -> matches(a, ""));
+    library.define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT).as(a -> matches(a, a.text(2)));
+    library.define("regexp_substr", TEXT, TEXT, TEXT).revised(LAZY).as(a -> firstMatch(a, 0));
+    library.define("substring", TEXT, TEXT, TEXT).revised(LAZY).as(a -> firstMatch(a, 1));
+    library.define("regexp_replace", TEXT, TEXT, TEXT, TEXT).revised(LAZY).as(a -> replace(a, ""));
     library
-        .define("regexp_like", BOOLEAN, TEXT, TEXT)
-        .as(a -> matcher(a.text(0), a.text(1), "").find());
-    library
-        .define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT)
-        .as(a -> matcher(a.text(0), a.text(1), a.text(2)).find());
-    library.define("regexp_substr", TEXT, TEXT, TEXT).as(a -> firstMatch(a, 0));
-    library.define("substring", TEXT, TEXT, TEXT).as(a -> firstMatch(a, 1));
-    library.define("regexp_replace", TEXT, TEXT, TEXT, TEXT).as(a -> replace(a, ""));
-    library.define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT).as(a -> replace(a, a.text(3)));
+        .define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT)
+        .revised(LAZY)
+        .as(a -> replace(a, a.text(3)));
   }
 
   /**
@@ -141,80 +106,25 @@ final class PatternFunctions {
     return out.toString();
   }
 
-  private static Matcher matcher(String text, String source, String flags) {
-    if (!flags.chars().allMatch(flag -> flag == 'i' || flag == 'c')) {
-      throw SqlException.unsupported("the regular expression option \"" + flags + "\"");
-    }
-    Regex regex = new Regex(source, flags.endsWith("i"));
-    Pattern pattern = COMPILED.getIfPresent(regex);
-    if (pattern == null) {
-      pattern = compile(regex);
-      COMPILED.put(regex, pattern);
-    }
-    return pattern.matcher(text);
-  }
-
-  private static Pattern compile(Regex regex) {
-    // Counted repeats are expanded, so nested ones multiply the size of the compiled program.
-    double repeats =
-        GROUP_REPEAT
-            .matcher(regex.source())
-            .results()
-            .mapToDouble(repeat -> Math.max(1, Integer.parseInt(repeat.group(1))))
-            .reduce(regex.source().length(), (product, count) -> product * count);
-    if (regex.source().length() > MAX_PATTERN_LENGTH || repeats > MAX_REPEAT_PRODUCT) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION,
-          "invalid regular expression: regular expression is too complex");
-    }
-    String source =
-        ESCAPE
-            .matcher(regex.source())
-            .replaceAll(escape -> java.util.regex.Matcher.quoteReplacement(inRe2(escape.group())));
-    boolean lazy = Stream.of("*?", "+?", "??", "}?").anyMatch(source::contains);
-    try {
-      return Pattern.compile(
-          source,
-          Pattern.DOTALL
-              | (lazy ? 0 : Pattern.LONGEST_MATCH)
-              | (regex.ignoreCase() ? Pattern.CASE_INSENSITIVE : 0));
-    } catch (PatternSyntaxException e) {
-      throw new SqlException(
-          SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + e.getDescription());
-    }
-  }
-
-  private static String inRe2(String escape) {
-    if (UNSUPPORTED.matcher(escape).matches()) {
-      throw SqlException.unsupported(escape + " in a regular expression");
-    }
-    if (escape.startsWith("[")) {
-      for (var named : CLASSES.entrySet()) {
-        escape = escape.replace(named.getKey(), named.getValue());
-      }
-    }
-    return switch (escape) {
-      case "\\w" -> "[" + WORD + "]";
-      case "\\W" -> "[^" + WORD + "]";
-      case "\\y" -> "\\b";
-      case "\\Y" -> "\\B";
-      case "\\Z" -> "\\z";
-      default -> escape;
-    };
+  private static boolean matches(Arguments a, String flags) {
+    return Regex.of(a.text(1), flags, a.revised()).matcher(a.text(0)).find();
   }
 
   private static @Nullable String firstMatch(Arguments a, int group) {
-    Matcher match = matcher(a.text(0), a.text(1), "");
-    return match.find() ? match.group(Math.min(group, match.groupCount())) : null;
+    Regex regex = Regex.of(a.text(1), "", a.revised());
+    Matcher match = regex.matcher(a.text(0));
+    return match.find() ? regex.groups(match).group(Math.min(group, match.groupCount())) : null;
   }
 
   private static String replace(Arguments a, String flags) {
-    Matcher match = matcher(a.text(0), a.text(1), flags.replace("g", ""));
+    Regex regex = Regex.of(a.text(1), flags.replace("g", ""), a.revised());
+    Matcher match = regex.matcher(a.text(0));
     StringBuilder out = new StringBuilder();
     int copied = 0;
     int from = 0;
     while (from <= a.text(0).length() && match.find(from)) {
-      appendReplacement(out.append(a.text(0), copied, match.start()), a.text(2), match);
+      appendReplacement(
+          out.append(a.text(0), copied, match.start()), a.text(2), regex.groups(match));
       copied = match.end();
       if (!flags.contains("g")) {
         break;

@@ -6,6 +6,7 @@ import io.anabranch.model.type.Zone;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Keeps stored expressions true to the rows and index entries that were computed from them. A
@@ -33,8 +34,13 @@ final class Revisions {
   }
 
   static boolean changedZone(String name, Function<String, Zone> today) {
+    return differ(() -> OriginalTimes.zoneNamed(name), () -> today.apply(name));
+  }
+
+  /** Returns whether two ways to compute something disagree, or either fails. */
+  static <T> boolean differ(Supplier<T> original, Supplier<T> revised) {
     try {
-      return !today.apply(name).equals(OriginalTimes.zoneNamed(name));
+      return !original.get().equals(revised.get());
     } catch (SqlException _) {
       return true;
     }

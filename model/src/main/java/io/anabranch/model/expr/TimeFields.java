@@ -8,6 +8,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.Interval;
+import io.anabranch.model.type.Numerics;
 import io.anabranch.model.type.TimeUnitName;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
@@ -15,9 +16,12 @@ import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
+import java.time.temporal.JulianFields;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of times, for extract and date_trunc. */
@@ -32,7 +36,66 @@ final class TimeFields {
 
   private TimeFields() {}
 
-  static @Nullable BigDecimal ofDate(String field, long date) {
+  /** The corrections concern only fields that used to be refused for every finite time. */
+  static Predicate<List<Expr>> whenRevised(Type type) {
+    return Revisions.whenArgument(
+        0,
+        String.class,
+        field ->
+            Revisions.differ(
+                () -> Optional.ofNullable(original(field, type, 0, Zone.UTC)),
+                () -> Optional.ofNullable(revised(field, type, 0, Zone.UTC))));
+  }
+
+  /** Returns the field of a date or a timestamp that a call's first argument names. */
+  static @Nullable BigDecimal of(Arguments a, Type type, long time, Zone zone) {
+    return a.revised()
+        ? revised(a.text(0), type, time, zone)
+        : original(a.text(0), type, time, zone);
+  }
+
+  private static @Nullable BigDecimal revised(String field, Type type, long time, Zone zone) {
+    String name = canonical(field);
+    if (!DateTimes.isFinite(time)) {
+      // The field must be one that the type has, although its value is not wanted.
+      revised(name, type, 0, zone);
+      if (name.equals("julian")) {
+        throw SqlException.unsupported("the Julian day of an infinite time");
+      }
+      return ofInfinity(name);
+    }
+    boolean zoned = type.kind() == Type.Kind.TIMESTAMPTZ;
+    return switch (name) {
+      case "julian" ->
+          type.kind() == Type.Kind.DATE
+              ? BigDecimal.valueOf(julianDay(time))
+              : julian(DateTimes.toLocal(time, zone));
+      case String _ when zoned && name.equals("timezone_hour") ->
+          BigDecimal.valueOf(DateTimes.offsetSeconds(time, zone) / 3600);
+      case String _ when zoned && name.equals("timezone_minute") ->
+          BigDecimal.valueOf(DateTimes.offsetSeconds(time, zone) / 60 % 60);
+      default -> original(name, type, time, zone);
+    };
+  }
+
+  private static long julianDay(long date) {
+    return DateTimes.localDate(date).getLong(JulianFields.JULIAN_DAY);
+  }
+
+  private static BigDecimal julian(long local) {
+    return Numerics.divide(
+            BigDecimal.valueOf(Math.floorMod(local, MICROS_PER_DAY)),
+            BigDecimal.valueOf(MICROS_PER_DAY))
+        .add(BigDecimal.valueOf(julianDay(DateTimes.dateOf(local))));
+  }
+
+  private static @Nullable BigDecimal original(String field, Type type, long time, Zone zone) {
+    return type.kind() == Type.Kind.DATE
+        ? ofDate(field, time)
+        : ofTimestamp(field, type, time, zone);
+  }
+
+  private static @Nullable BigDecimal ofDate(String field, long date) {
     String name = canonical(field);
     if (!DateTimes.isFinite(date)) {
       return ofInfinity(name);
@@ -43,7 +106,8 @@ final class TimeFields {
             : ofCalendar(name, DateTimes.localDate(date), Type.DATE));
   }
 
-  static @Nullable BigDecimal ofTimestamp(String field, Type type, long timestamp, Zone zone) {
+  private static @Nullable BigDecimal ofTimestamp(
+      String field, Type type, long timestamp, Zone zone) {
     String name = canonical(field);
     if (!DateTimes.isFinite(timestamp)) {
       return ofInfinity(name);

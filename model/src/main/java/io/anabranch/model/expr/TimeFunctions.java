@@ -35,15 +35,23 @@ import java.util.function.Predicate;
  * UTC.
  */
 final class TimeFunctions {
+  /**
+   * From a later origin, date_bin overflows only after the year 292,000, and is right there too.
+   */
+  private static final long FIRST_ORDINARY_ORIGIN =
+      DateTimes.timestamp(LocalDateTime.of(1, 1, 1, 0, 0));
+
   private TimeFunctions() {}
 
   static void defineIn(Library library) {
     library
-        .define(
-            "now transaction_timestamp current_timestamp statement_timestamp clock_timestamp",
-            TIMESTAMPTZ)
+        .define("now transaction_timestamp current_timestamp", TIMESTAMPTZ)
         .stable()
         .as(Arguments::now);
+    library
+        .define("statement_timestamp clock_timestamp", TIMESTAMPTZ)
+        .stable()
+        .as(Arguments::statementStart);
     library
         .define("localtimestamp", TIMESTAMP)
         .stable()
@@ -111,13 +119,14 @@ final class TimeFunctions {
         .as(TimeFunctions::makeTimestamp);
     library
         .define("extract", NUMERIC, TEXT, DATE)
-        .as(a -> TimeFields.ofDate(a.text(0), a.integer(1)));
+        .revised(TimeFields.whenRevised(Type.DATE))
+        .as(a -> TimeFields.of(a, Type.DATE, a.integer(1), Zone.UTC));
     library
         .define("date_part", DOUBLE, TEXT, DATE)
+        .revised(TimeFields.whenRevised(Type.TIMESTAMP))
         .as(
             floating(a ->
-                TimeFields.ofTimestamp(
-                    a.text(0), Type.TIMESTAMP, DateTimes.timestamp(a.integer(1), 0), Zone.UTC)));
+                TimeFields.of(a, Type.TIMESTAMP, DateTimes.timestamp(a.integer(1), 0), Zone.UTC)));
   }
 
   private static void defineTimestamps(Library library, Kind kind, Volatility zoned) {
@@ -151,7 +160,8 @@ final class TimeFunctions {
         .as(a -> TimeFields.truncate(a.text(0), a.integer(1), zone.apply(a)));
     library
         .define("date_bin", kind, INTERVAL, kind, kind)
-        .as(a -> bin(a.interval(0), a.integer(1), a.integer(2)));
+        .revised(Revisions.whenArgument(2, Long.class, origin -> origin < FIRST_ORDINARY_ORIGIN))
+        .as(a -> bin(a.interval(0), a.integer(1), a.integer(2), a.revised()));
     library
         .define("age", INTERVAL, kind, kind)
         .volatility(zoned)
@@ -173,13 +183,11 @@ final class TimeFunctions {
             (isFinite(a.integer(0)) && !a.text(1).isEmpty())
                 ? TimeTemplate.format(
                     a.text(1),
-                    DateTimes.localDateTime(DateTimes.toLocal(a.integer(0), zone.apply(a))))
+                    DateTimes.localDateTime(DateTimes.toLocal(a.integer(0), zone.apply(a))),
+                    a.sessionRevised())
                 : null);
     defineExtract(
-        library,
-        kind,
-        zoned,
-        a -> TimeFields.ofTimestamp(a.text(0), a.type(1), a.integer(1), zone.apply(a)));
+        library, kind, zoned, a -> TimeFields.of(a, a.type(1), a.integer(1), zone.apply(a)));
   }
 
   private static void defineIntervals(Library library) {
@@ -198,14 +206,11 @@ final class TimeFunctions {
     library
         .define("justify_interval", INTERVAL, INTERVAL)
         .as(a -> Interval.ofSpan(a.interval(0).span()));
-    library
-        .define("to_date", DATE, TEXT, TEXT)
-        .stable()
-        .as(a -> DateTimes.dateOf(TimeTemplate.parse(a.text(1), a.text(0))));
+    library.define("to_date", DATE, TEXT, TEXT).stable().as(a -> DateTimes.dateOf(read(a)));
     library
         .define("to_timestamp", TIMESTAMPTZ, TEXT, TEXT)
         .stable()
-        .as(a -> DateTimes.toInstant(TimeTemplate.parse(a.text(1), a.text(0)), a.zone()));
+        .as(a -> DateTimes.toInstant(read(a), a.zone()));
     defineExtract(
         library,
         INTERVAL,
@@ -215,12 +220,28 @@ final class TimeFunctions {
 
   private static void defineExtract(
       Library library, Kind source, Volatility volatility, Signature.Body extract) {
-    library.define("extract", NUMERIC, TEXT, source).volatility(volatility).as(extract);
-    library.define("date_part", DOUBLE, TEXT, source).volatility(volatility).as(floating(extract));
+    Predicate<List<Expr>> revised =
+        source == INTERVAL ? _ -> false : TimeFields.whenRevised(Type.of(source));
+    library
+        .define("extract", NUMERIC, TEXT, source)
+        .volatility(volatility)
+        .revised(revised)
+        .as(extract);
+    library
+        .define("date_part", DOUBLE, TEXT, source)
+        .volatility(volatility)
+        .revised(revised)
+        .as(floating(extract));
   }
 
   private static Signature.Body floating(Signature.Body extract) {
     return a -> extract.apply(a) instanceof BigDecimal number ? number.doubleValue() : null;
+  }
+
+  private static long read(Arguments a) {
+    return a.sessionRevised()
+        ? TemplateReader.read(a.text(1), a.text(0))
+        : TimeTemplate.readOriginally(a.text(1), a.text(0));
   }
 
   private static long plusDays(long date, long days) {
@@ -275,7 +296,7 @@ final class TimeFunctions {
         Math.floorMod(micros, MICROS_PER_DAY));
   }
 
-  private static long bin(Interval stride, long timestamp, long origin) {
+  private static long bin(Interval stride, long timestamp, long origin, boolean revised) {
     if (!isFinite(timestamp)) {
       return timestamp;
     }
@@ -286,6 +307,9 @@ final class TimeFunctions {
         || stride.span().bitLength() >= Long.SIZE - 1
         || !isFinite(origin)) {
       throw outOfRange("stride or origin out of range");
+    }
+    if (revised && !isFinite(LongMath.saturatedSubtract(timestamp, origin))) {
+      throw Interval.outOfRange();
     }
     long length = stride.span().longValue();
     return DateTimes.plus(

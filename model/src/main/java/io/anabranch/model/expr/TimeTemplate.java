@@ -26,7 +26,7 @@ final class TimeTemplate {
   private static final int NAME_WIDTH = 9;
 
   /** The patterns that stand for numbers. A longer name comes before its own prefix. */
-  private enum Digits {
+  enum Digits {
     YYYY(ChronoField.YEAR_OF_ERA, 4),
     IYYY(IsoFields.WEEK_BASED_YEAR, 4),
     YY(ChronoField.YEAR_OF_ERA, 2),
@@ -54,6 +54,10 @@ final class TimeTemplate {
       this.field = field;
       this.width = width;
     }
+
+    int width() {
+      return width;
+    }
   }
 
   private static final Pattern ITEM =
@@ -64,10 +68,35 @@ final class TimeTemplate {
           Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
   private static final Pattern NUMBER = Pattern.compile("\\s*\\d{1,9}");
 
+  /** PostgreSQL knows a pattern in upper case, in lower case and, for a name, with a capital. */
+  private static final Pattern KNOWN_CASE =
+      Pattern.compile("(?:FM|fm)?(?:[A-Z\\d]+|[a-z\\d]+|Month|Mon|Day|Dy)");
+
   private TimeTemplate() {}
 
-  static String format(String template, LocalDateTime time) {
-    return ITEM.matcher(template).replaceAll(item -> Matcher.quoteReplacement(format(item, time)));
+  /** Returns a template's parts, and refuses those that PostgreSQL would split another way. */
+  static List<MatchResult> items(String template) {
+    List<MatchResult> items = ITEM.matcher(template).results().toList();
+    for (MatchResult item : items) {
+      if (isPattern(item) && !KNOWN_CASE.matcher(item.group()).matches()) {
+        throw unsupported(item.group());
+      }
+      if (item.group("digits") != null
+          && template.regionMatches(true, item.start("digits"), "IDDD", 0, 4)) {
+        throw unsupported("IDDD");
+      }
+    }
+    return items;
+  }
+
+  static boolean isPattern(MatchResult item) {
+    return item.group("digits") != null || item.group("name") != null;
+  }
+
+  static String format(String template, LocalDateTime time, boolean revised) {
+    return (revised ? items(template).stream() : ITEM.matcher(template).results())
+        .map(item -> format(item, time))
+        .collect(Collectors.joining());
   }
 
   private static String format(MatchResult item, LocalDateTime time) {
@@ -111,21 +140,38 @@ final class TimeTemplate {
   /**
    * Unquoted letters may be a pattern that PostgreSQL knows, so they are refused and not copied.
    */
-  private static String literal(MatchResult item) {
+  static String literal(MatchResult item) {
     if (item.group("other") != null) {
-      throw unsupported(item);
+      throw unsupported(item.group());
     }
     return Objects.requireNonNullElse(item.group("quoted"), item.group());
   }
 
-  /** Reads a timestamp by a template of numbers and separators. */
-  static long parse(String template, String text) {
+  static Digits readable(MatchResult item) {
+    if (item.group("name") != null
+        || !EnumSet.of(Digits.YYYY, Digits.MM, Digits.DD, Digits.HH24, Digits.MI, Digits.SS)
+            .contains(digits(item))) {
+      throw unsupported(item.group());
+    }
+    return digits(item);
+  }
+
+  static SqlException invalid(String rest, MatchResult item) {
+    return new SqlException(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "invalid value \"" + rest + "\" for \"" + item.group() + "\"");
+  }
+
+  /**
+   * Reads as {@link TemplateReader} does, for expressions that have no {@link Revisions revision}.
+   */
+  static long readOriginally(String template, String text) {
     Map<Digits, Integer> fields = new EnumMap<>(Digits.class);
     List<MatchResult> items = ITEM.matcher(template).results().toList();
     int at = 0;
     for (int i = 0; i < items.size() && at < text.length(); i++) {
       MatchResult item = items.get(i);
-      if (item.group("digits") == null && item.group("name") == null) {
+      if (!isPattern(item)) {
         for (int left = literal(item).length();
             left > 0 && at < text.length() && !Character.isDigit(text.charAt(at));
             left--) {
@@ -133,23 +179,16 @@ final class TimeTemplate {
         }
         continue;
       }
-      if (item.group("name") != null
-          || !EnumSet.of(Digits.YYYY, Digits.MM, Digits.DD, Digits.HH24, Digits.MI, Digits.SS)
-              .contains(digits(item))) {
-        throw unsupported(item);
-      }
+      Digits digits = readable(item);
       boolean abutting = i + 1 < items.size() && items.get(i + 1).group("digits") != null;
       Matcher number =
           NUMBER
               .matcher(text)
-              .region(
-                  at, abutting ? Math.min(at + digits(item).width, text.length()) : text.length());
+              .region(at, abutting ? Math.min(at + digits.width, text.length()) : text.length());
       if (!number.lookingAt()) {
-        throw new SqlException(
-            SqlState.INVALID_DATETIME_FORMAT,
-            "invalid value \"" + text.substring(at) + "\" for \"" + item.group() + "\"");
+        throw invalid(text.substring(at), item);
       }
-      fields.put(digits(item), Integer.parseInt(number.group().strip()));
+      fields.put(digits, Integer.parseInt(number.group().strip()));
       at = number.end();
     }
     long date =
@@ -166,7 +205,7 @@ final class TimeTemplate {
             fields.getOrDefault(Digits.SS, 0) * DateTimes.MICROS_PER_SECOND));
   }
 
-  private static SqlException unsupported(MatchResult item) {
-    return SqlException.unsupported("the template pattern \"" + item.group() + "\"");
+  private static SqlException unsupported(String pattern) {
+    return SqlException.unsupported("the template pattern \"" + pattern + "\"");
   }
 }

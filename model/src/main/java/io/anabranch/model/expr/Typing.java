@@ -26,6 +26,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,12 @@ import org.jspecify.annotations.Nullable;
 public final class Typing {
   private static final Map<String, String> NEGATED =
       Map.of("!~~", "~~", "!~~*", "~~*", "!~", "~", "!~*", "~*");
+
+  /** Within each of these, two values compare alike whichever of the types they are widened to. */
+  private static final List<Set<Kind>> COMPARED_EXACTLY =
+      List.of(
+          Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.NUMERIC),
+          Set.of(Kind.TEXT, Kind.VARCHAR));
 
   private Typing() {}
 
@@ -136,8 +144,38 @@ public final class Typing {
     return Casts.keepsBytes(operand.type(), type) ? operand : coerce(operand, type, false);
   }
 
-  /** Builds IN, whose list first takes the type that it has in common with the operand. */
-  public static Expr in(Expr operand, List<Expr> candidates) {
+  /**
+   * Builds IN. As in PostgreSQL, the constants of the list first take the type that they have in
+   * common with the operand, and each column is compared with the operand on its own.
+   */
+  public static Expr in(Expr operand, List<Expr> candidates, Predicate<Expr> readsColumn) {
+    Set<Kind> kinds = EnumSet.of(operand.type().kind());
+    kinds.addAll(kinds(candidates));
+    kinds.remove(Kind.UNKNOWN);
+    Map<Boolean, List<Expr>> isConstant =
+        candidates.stream().collect(Collectors.partitioningBy(readsColumn.negate()));
+    List<Expr> constants = isConstant.getOrDefault(true, List.of());
+    if (candidates.size() == 1
+        || constants.size() == candidates.size()
+        || kinds.size() <= 1
+        || isUnknown(operand)
+        || COMPARED_EXACTLY.stream().anyMatch(alike -> alike.containsAll(kinds))) {
+      return inOneType(operand, candidates);
+    }
+    Map<Kind, List<Expr>> columns =
+        isConstant.getOrDefault(false, List.of()).stream()
+            .collect(
+                Collectors.groupingBy(
+                    column -> column.type().kind(), TreeMap::new, Collectors.toList()));
+    List<Expr> tests = new ArrayList<>();
+    if (!constants.isEmpty()) {
+      tests.add(inOneType(operand, constants));
+    }
+    columns.values().forEach(group -> tests.add(anyOf(operand, group)));
+    return tests.size() == 1 ? tests.getFirst() : new Expr.Or(List.copyOf(tests));
+  }
+
+  private static Expr inOneType(Expr operand, List<Expr> candidates) {
     if (candidates.size() == 1) {
       return anyOf(operand, candidates);
     }

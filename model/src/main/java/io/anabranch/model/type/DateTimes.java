@@ -71,7 +71,7 @@ public final class DateTimes {
     return total;
   }
 
-  static SqlException fieldOutOfRange() {
+  public static SqlException fieldOutOfRange() {
     return new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range");
   }
 

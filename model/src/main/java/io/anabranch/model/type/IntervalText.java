@@ -25,6 +25,16 @@ final class IntervalText {
       Pattern.compile(
           "p(?=.)(?:(N)y)?(?:(N)m)?(?:(N)w)?(?:(N)d)?(?:t(?:(N)h)?(?:(N)m)?(?:(N)s)?)?"
               .replace("N", NUMBER));
+  private static final Pattern ISO_LIKE_A_DATE =
+      Pattern.compile("p(\\d{4})-?(\\d\\d)-?(\\d\\d)t(\\d\\d):?(\\d\\d):?(\\d\\d(?:\\.\\d+)?)");
+
+  /** A clock of two parts is hours and minutes, unless it has a fraction. */
+  private static final Pattern MINUTES_FIRST = Pattern.compile("(?<![\\d:.])\\d\\d?:\\d\\d?\\.");
+
+  /** A number without a unit is days only if hours follow. */
+  private static final Pattern HOURS =
+      Pattern.compile("\\s*[+-]?[\\d.]+(?::|\\s*(?:h|hrs?|hours?)\\b)");
+
   private static final List<TimeUnitName> ISO_UNITS =
       List.of(
           TimeUnitName.YEAR,
@@ -37,19 +47,36 @@ final class IntervalText {
   private static final BigDecimal SIXTY = BigDecimal.valueOf(60);
 
   private final String original;
+
+  /** False for a stored expression that must go on reading as {@link OriginalTimes} describes. */
+  private final boolean revised;
+
   private final Set<TimeUnitName> seen = EnumSet.noneOf(TimeUnitName.class);
   private Interval total = Interval.ZERO;
 
-  private IntervalText(String original) {
+  private IntervalText(String original, boolean revised) {
+    this.revised = revised;
     this.original = original;
   }
 
-  static Interval parse(String text) {
+  static Interval parse(String text, boolean revised) {
     try {
-      return new IntervalText(text).read(text.strip().toLowerCase(Locale.ROOT));
+      return new IntervalText(text, revised)
+          .read(revised ? respelled(text) : text.strip().toLowerCase(Locale.ROOT));
     } catch (ArithmeticException e) {
       throw fieldOverflow(text);
     }
+  }
+
+  /** Rewrites the rarer spellings as common ones. */
+  private static String respelled(String text) {
+    String lower = text.strip().toLowerCase(Locale.ROOT);
+    Matcher iso = ISO_LIKE_A_DATE.matcher(lower);
+    return iso.matches()
+        ? iso.replaceFirst("p$1y$2m$3dt$4h$5m$6s")
+        : MINUTES_FIRST
+            .matcher(lower.replace(',', ' ').replace("- ", "-").replace("+ ", "+").strip())
+            .replaceFirst("0:$0");
   }
 
   private Interval read(String text) {
@@ -70,6 +97,12 @@ final class IntervalText {
     int end = 0;
     while (item.find()) {
       end = item.end();
+      if (revised
+          && end < items.length()
+          && "".equals(item.group("unit"))
+          && !HOURS.matcher(items).region(end, items.length()).lookingAt()) {
+        throw invalid();
+      }
       addItem(item, end == items.length());
     }
     if (end == 0 || end < items.length()) {
@@ -89,17 +122,33 @@ final class IntervalText {
       }
       add(new BigDecimal(sign + item.group("hours")), TimeUnitName.HOUR);
       add(minutes, TimeUnitName.MINUTE);
-      add(seconds, TimeUnitName.SECOND);
+      add(revised ? seconds.setScale(6, RoundingMode.HALF_EVEN) : seconds, TimeUnitName.SECOND);
+      claimFractions();
     } else if (item.group("years") != null) {
+      if (revised && Integer.parseInt(item.group("months")) > 11) {
+        throw fieldOverflow(original);
+      }
       add(new BigDecimal(sign + item.group("years")), TimeUnitName.YEAR);
       add(new BigDecimal(sign + item.group("months")), TimeUnitName.MONTH);
     } else {
       String unit = item.group("unit").isEmpty() ? (last ? "second" : "day") : item.group("unit");
-      add(
-          new BigDecimal(item.group("number")),
+      BigDecimal count = new BigDecimal(item.group("number"));
+      TimeUnitName named =
           TimeUnitName.of(unit)
-              .filter(named -> named != TimeUnitName.QUARTER)
-              .orElseThrow(this::invalid));
+              .filter(known -> known != TimeUnitName.QUARTER)
+              .orElseThrow(this::invalid);
+      add(count, named);
+      if (named == TimeUnitName.SECOND && count.stripTrailingZeros().scale() > 0) {
+        claimFractions();
+      }
+    }
+  }
+
+  /** After a clock or a fraction of a second, the smaller units count as given. */
+  private void claimFractions() {
+    if (revised) {
+      add(BigDecimal.ZERO, TimeUnitName.MILLISECOND);
+      add(BigDecimal.ZERO, TimeUnitName.MICROSECOND);
     }
   }
 

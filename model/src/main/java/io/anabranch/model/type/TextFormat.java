@@ -44,7 +44,7 @@ public final class TextFormat {
           case UUID -> parseUuid(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parse(type.kind(), text, zone);
           case JSONB -> Json.parse(text);
-          case INTERVAL -> IntervalText.parse(text);
+          case INTERVAL -> IntervalText.parse(text, !(zone instanceof OriginalTimes));
         };
     return type.length() < 0 ? value : Values.fit(type, value, false);
   }

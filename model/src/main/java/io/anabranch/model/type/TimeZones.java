@@ -80,7 +80,7 @@ public final class TimeZones {
         throw unknown(value);
       }
       return checked(
-          ofInterval(IntervalText.parse(quoted.substring(1, quoted.length() - 1))), value);
+          ofInterval(IntervalText.parse(quoted.substring(1, quoted.length() - 1), true)), value);
     }
     // PostgreSQL takes a zone that is no whole minute off in 2000 for one with leap seconds.
     if (ofSession(value).offsetAt(DateTimes.UNIX_SECONDS) % 60 != 0) {

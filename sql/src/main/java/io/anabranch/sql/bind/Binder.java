@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
@@ -23,7 +25,17 @@ public final class Binder {
   private static final Set<String> SEQUENCE_FUNCTIONS =
       Set.of("nextval", "currval", "setval", "lastval");
   private static final Set<String> CASTS_AS_FUNCTIONS =
-      Set.of("bool", "date", "float4", "float8", "int2", "int4", "int8", "text");
+      Set.of(
+          "bool",
+          "date",
+          "float4",
+          "float8",
+          "int2",
+          "int4",
+          "int8",
+          "text",
+          "timestamp",
+          "timestamptz");
 
   private final Scope scope;
   private final Parameters parameters;
@@ -136,6 +148,7 @@ public final class Binder {
       case IS_NULL -> new Expr.IsNull(bindOpen(terms.getFirst()));
       case IS_TRUE -> is(condition(terms.getFirst(), "IS TRUE"), Exprs.TRUE);
       case IS_FALSE -> is(condition(terms.getFirst(), "IS FALSE"), Exprs.FALSE);
+      case IS_UNKNOWN -> new Expr.IsNull(condition(terms.getFirst(), "IS UNKNOWN"));
       case IS_DISTINCT_FROM ->
           apply(
               terms,
@@ -143,11 +156,26 @@ public final class Binder {
       case IN ->
           Expansions.isRow(terms.getFirst())
               ? bindOpen(Expansions.rowMembership(terms))
-              : apply(terms, Retyping::in);
+              : apply(terms, operands -> in(terms, operands));
       case CASE -> apply(terms, Retyping::caseOf);
       case ROW -> throw SqlException.unsupported("a row value");
       case ARRAY -> throw SqlException.unsupported("an array");
     };
+  }
+
+  /**
+   * Only the terms show which candidates are columns, since a scope may bind one as a parameter.
+   */
+  private static Expr in(List<Term> terms, List<Expr> operands) {
+    Set<Expr> columns =
+        IntStream.range(1, terms.size())
+            .filter(i -> terms.get(i).contains(Term.Name.class::isInstance))
+            .mapToObj(operands::get)
+            .collect(Collectors.toSet());
+    return Typing.in(
+        operands.getFirst(),
+        operands.subList(1, operands.size()),
+        candidate -> !columns.isEmpty() && columns.contains(candidate));
   }
 
   private Expr quantified(Term.Quantified term) {

@@ -2,6 +2,7 @@ package io.anabranch.sql.bind;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.ArrayLiterals;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Term.Form.Kind;
 import io.anabranch.sql.syntax.TypeName;

@@ -254,8 +254,11 @@ public final class Retyping {
     return !Character.isLetter(call.function().charAt(0));
   }
 
-  static Expr in(List<Expr> operands) {
-    return Typing.in(operands.getFirst(), operands.subList(1, operands.size()));
+  private static Expr in(List<Expr> operands) {
+    return Typing.in(
+        operands.getFirst(),
+        operands.subList(1, operands.size()),
+        candidate -> !Exprs.columns(candidate).isEmpty());
   }
 
   static Expr caseOf(List<Expr> operands) {

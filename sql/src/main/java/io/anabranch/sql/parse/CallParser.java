@@ -25,7 +25,19 @@ final class CallParser {
               case "position" -> position();
               case "substring" -> substring();
               case "trim" -> trim();
-              case "overlay", "grouping", "normalize", "treat" ->
+              case "overlay",
+                  "grouping",
+                  "normalize",
+                  "treat",
+                  "xmlconcat",
+                  "xmlelement",
+                  "xmlexists",
+                  "xmlforest",
+                  "xmlparse",
+                  "xmlpi",
+                  "xmlroot",
+                  "xmlserialize",
+                  "xmltable" ->
                   throw SqlException.unsupported(name.toUpperCase(Locale.ROOT));
               default -> ordinary(name);
             });
@@ -49,14 +61,20 @@ final class CallParser {
     if (star || in.at(")")) {
       return new Term.Call(name, List.of(), star, false, List.of(), null);
     }
-    in.refuse("VARIADIC");
     boolean distinct = !in.accept("all") && in.accept("distinct");
     return new Term.Call(
-        name, in.list(terms::inner), false, distinct, new QueryParser(in).orderBy(), null);
+        name, in.list(this::argument), false, distinct, new QueryParser(in).orderBy(), null);
+  }
+
+  private Term argument() {
+    in.refuse("VARIADIC");
+    return terms.inner();
   }
 
   private Term window(Term.Call call) {
-    if (!in.at("(")) {
+    if (!in.at("(")
+        || (in.peek(1).isName()
+            && Stream.of("partition", "rows", "range", "groups").noneMatch(in.peek(1)::is))) {
       throw SqlException.unsupported("a named window");
     }
     return in.parenthesized(() -> {
@@ -85,9 +103,11 @@ final class CallParser {
     List<Term> arguments = new ArrayList<>(in.list(terms::inner));
     if (arguments.size() == 1) {
       in.require(in.atAny("from", "for"));
+      Term length = terms.termAfter("for");
       arguments.add(in.accept("from") ? terms.inner() : new Term.Numeral("1"));
-      if (in.accept("for")) {
-        arguments.add(terms.inner());
+      length = length == null ? terms.termAfter("for") : length;
+      if (length != null) {
+        arguments.add(length);
       }
     }
     return Term.Call.of("substring", List.copyOf(arguments));

@@ -158,6 +158,7 @@ final class Lexer {
         yield token(Kind.STRING, string(true), start);
       }
       case 'b', 'B', 'x', 'X' -> throw SqlException.unsupported("a bit string");
+      case 'n', 'N' -> throw SqlException.unsupported("a national character string");
       default -> word();
     };
   }

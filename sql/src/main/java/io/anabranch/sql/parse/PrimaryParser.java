@@ -14,7 +14,7 @@ final class PrimaryParser {
   private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
   private static final Set<String> CALLED_WITHOUT_PARENTHESES =
       Names.words(
-          "current_catalog current_date current_role current_schema current_time current_timestamp current_user localtime localtimestamp session_user user");
+          "current_catalog current_date current_role current_schema current_timestamp current_user localtimestamp session_user user");
   private static final Set<String> VOLATILE = Names.words("random gen_random_uuid clock_timestamp");
 
   private final Tokens in;
@@ -31,18 +31,26 @@ final class PrimaryParser {
       if (in.accept("::")) {
         term = new Term.Cast(term, new TypeParser(in).type());
       } else if (in.accept(".")) {
+        if (in.at("*")) {
+          throw SqlException.unsupported("expanding a composite value");
+        }
         term = new Term.Field(term, in.label());
       } else if (in.accept("[")) {
+        refuseSlice();
         term = new Term.Subscript(term, in.nested(terms::inner));
-        if (in.at(":")) {
-          throw SqlException.unsupported("an array slice");
-        }
+        refuseSlice();
         in.expect("]");
       } else {
         break;
       }
     }
     return term;
+  }
+
+  private void refuseSlice() {
+    if (in.at(":")) {
+      throw SqlException.unsupported("an array slice");
+    }
   }
 
   private Term atom() {
@@ -65,6 +73,7 @@ final class PrimaryParser {
   }
 
   private Term keywordOrName() {
+    in.refuse("COLLATION FOR", "CURRENT_TIME", "LOCALTIME");
     if (in.accept("null")) {
       return new Term.Null();
     }
@@ -87,6 +96,10 @@ final class PrimaryParser {
       return bareCall();
     }
     if (in.peek(1).is("(")) {
+      in.refuse("UNIQUE");
+      if (in.at("row", "(", ")")) {
+        throw SqlException.unsupported("an empty row");
+      }
       if (in.accept("exists")) {
         return in.parenthesized(() -> subquery(Use.EXISTS));
       }
@@ -151,6 +164,9 @@ final class PrimaryParser {
 
   private Term array() {
     in.expect("[");
+    if (in.at("[")) {
+      throw SqlException.unsupported("an array of several dimensions");
+    }
     List<Term> elements = in.at("]") ? List.of() : in.list(terms::inner);
     in.expect("]");
     return new Term.Form(Kind.ARRAY, elements);

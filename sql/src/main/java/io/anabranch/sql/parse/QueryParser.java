@@ -17,11 +17,16 @@ import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads queries, and the clauses that they share with other statements. */
 final class QueryParser {
   private static final String UNNAMED = "unnamed_subquery";
+  private static final Set<String> NEEDS_AS =
+      Names.words(
+          "array create except fetch for from grant group having intersect into limit offset on order returning to union where window with");
 
   private final Tokens in;
   private final TermParser terms;
@@ -95,7 +100,19 @@ final class QueryParser {
     in.expect("select");
     in.refuse("DISTINCT ON");
     boolean distinct = !in.accept("all") && in.accept("distinct");
-    if (in.at("from") || in.atStatementEnd()) {
+    if (in.atAny(
+            "from",
+            "where",
+            "group",
+            "having",
+            "order",
+            "limit",
+            "offset",
+            "union",
+            "intersect",
+            "except",
+            ")")
+        || in.atStatementEnd()) {
       throw SqlException.unsupported("an empty select list");
     }
     List<Output> outputs = in.list(this::output);
@@ -104,7 +121,7 @@ final class QueryParser {
     }
     Source from = in.accept("from") ? sources() : null;
     Term where = terms.termAfter("where");
-    List<Term> groupBy = in.accept("group", "by") ? in.list(this::group) : List.of();
+    List<Term> groupBy = in.accept("group", "by") ? groups() : List.of();
     Term having = terms.termAfter("having");
     in.refuse("WINDOW");
     return new Query(
@@ -145,10 +162,32 @@ final class QueryParser {
     if (in.accept("as")) {
       return new Output(value, in.label());
     }
-    return new Output(value, in.peek().isName() ? in.name() : OutputNames.of(value));
+    return new Output(
+        value, in.peek().isName() || atKeywordLabel() ? in.label() : OutputNames.of(value));
+  }
+
+  /** A reserved word that starts no clause may name an output without AS. */
+  private boolean atKeywordLabel() {
+    Token after = in.peek(1);
+    return in.at(Token.Kind.WORD)
+        && !NEEDS_AS.contains(in.peek().value())
+        && (after.is(",")
+            || after.is(")")
+            || after.is(";")
+            || after.is("from")
+            || after.kind() == Token.Kind.END);
+  }
+
+  private List<Term> groups() {
+    // These only matter among grouping sets.
+    in.acceptAny("all", "distinct");
+    return in.list(this::group);
   }
 
   private Term group() {
+    if (in.at("(", ")")) {
+      throw SqlException.unsupported("an empty grouping set");
+    }
     if (in.peek(1).is("(")) {
       in.refuse("ROLLUP", "CUBE");
     }
@@ -194,7 +233,7 @@ final class QueryParser {
   }
 
   private @Nullable Locking locking() {
-    if (!in.accept("for")) {
+    if (in.accept("for", "read", "only") || !in.accept("for")) {
       return null;
     }
     in.require(
@@ -205,10 +244,14 @@ final class QueryParser {
     if (in.accept("of")) {
       in.name();
     }
-    if (in.accept("nowait")) {
-      return Locking.NOWAIT;
+    Locking locking =
+        in.accept("nowait")
+            ? Locking.NOWAIT
+            : in.accept("skip", "locked") ? Locking.SKIP_LOCKED : Locking.WAIT;
+    if (in.at("for")) {
+      throw SqlException.unsupported("more than one locking clause");
     }
-    return in.accept("skip", "locked") ? Locking.SKIP_LOCKED : Locking.WAIT;
+    return locking;
   }
 
   private Source sources() {
@@ -237,21 +280,50 @@ final class QueryParser {
     in.expect("join");
     Source right = source();
     if (in.accept("using")) {
-      return new Join(left, right, outer, null, in.parenthesizedList(in::name));
+      List<String> shared = in.parenthesizedList(in::name);
+      refuseJoinAlias();
+      return new Join(left, right, outer, null, shared);
     }
     in.expect("on");
     return new Join(left, right, outer, terms.term(), List.of());
   }
 
+  private void refuseJoinAlias() {
+    if (in.at("as") || in.peek().isName()) {
+      throw SqlException.unsupported("an alias for a join");
+    }
+  }
+
+  /** Reads the names that may follow a function in FROM. */
+  private Source function(Term.Call call, String name) {
+    String alias = in.at("as", "(") && in.accept("as") ? name : alias(name);
+    if (in.at("(") && in.peek(2).isLabel()) {
+      throw SqlException.unsupported("a list of column definitions");
+    }
+    return new FromFunction(call, alias, in.optionalNames());
+  }
+
   private Source source() {
-    in.refuse("LATERAL");
+    in.refuse("LATERAL", "ROWS FROM");
+    if (in.atAny(
+            "cast",
+            "current_date",
+            "current_timestamp",
+            "localtimestamp",
+            "current_user",
+            "current_schema")
+        || (in.atAny("left", "right") && in.peek(1).is("("))) {
+      throw SqlException.unsupported(in.peek().value().toUpperCase(Locale.ROOT) + " in FROM");
+    }
     if (in.at("(")) {
       Source inside =
           in.parenthesized(
               () -> isNext(in) ? new FromQuery(query(), UNNAMED, List.of()) : joinedWith(source()));
-      return inside instanceof FromQuery query
-          ? new FromQuery(query.query(), alias(query.alias()), in.optionalNames())
-          : inside;
+      if (inside instanceof FromQuery query) {
+        return new FromQuery(query.query(), alias(query.alias()), in.optionalNames());
+      }
+      refuseJoinAlias();
+      return inside;
     }
     in.accept("only");
     RelationName name = in.relation();
@@ -261,7 +333,7 @@ final class QueryParser {
       }
       TermParser.checkDepth(call);
       in.refuse("WITH ORDINALITY");
-      return new FromFunction(call, alias(name.name()), in.optionalNames());
+      return function(call, name.name());
     }
     FromTable table = new FromTable(name, alias(name.name()));
     in.refuse("TABLESAMPLE");

@@ -86,13 +86,27 @@ final class SessionParser {
     if (in.accept("names")) {
       return new SetSetting("client_encoding", value(), local);
     }
-    in.refuse("TIME ZONE INTERVAL");
+    if (in.accept("time", "zone", "interval")) {
+      return new SetSetting("timezone", "interval '" + zoneInterval() + "'", local);
+    }
     boolean keywordForm =
         in.at("time", "zone") || in.at("session", "authorization") || in.at("role");
     String name = setting();
     in.require(in.acceptAny("to", "=") || keywordForm);
     boolean toDefault = in.accept("default") || (name.equals("timezone") && in.accept("local"));
     return new SetSetting(name, toDefault ? null : String.join(", ", in.list(this::value)), local);
+  }
+
+  private String zoneInterval() {
+    String offset = in.string();
+    if (offset.contains(":") && in.accept("hour", "to", "minute")) {
+      return offset;
+    }
+    if (offset.matches("[+-]?\\d+") && !in.peek(1).is("to") && in.accept("hour")) {
+      return offset + " hours";
+    }
+    in.refuse("HOUR");
+    return offset;
   }
 
   private String setting() {

@@ -113,6 +113,9 @@ final class TermParser {
         default -> Level.OTHER;
       };
     }
+    if (in.at(":", "=")) {
+      throw SqlException.unsupported("a named argument");
+    }
     if (token.kind() != Token.Kind.WORD) {
       return Level.NONE;
     }
@@ -143,7 +146,7 @@ final class TermParser {
       }
       return new Term.Operator(sign, List.of(operand));
     }
-    if (in.at(Token.Kind.OPERATOR) && nextLevel() == Level.OTHER) {
+    if ((in.at(Token.Kind.OPERATOR) || in.at("operator", "(")) && nextLevel() == Level.OTHER) {
       return new Term.Operator(symbol(), List.of(right(Level.OTHER)));
     }
     return new PrimaryParser(in, this).primary();
@@ -190,7 +193,10 @@ final class TermParser {
     }
     in.expect("is");
     boolean negated = in.accept("not");
-    if (in.acceptAny("null", "unknown")) {
+    if (in.accept("unknown")) {
+      return notIf(negated, form(Kind.IS_UNKNOWN, value));
+    }
+    if (in.accept("null")) {
       // A row is not null only if none of its fields is, which is no plain negation.
       if (value instanceof Term.Form(Kind kind, _) && kind == Kind.ROW) {
         throw SqlException.unsupported("IS NULL on a row");
@@ -200,14 +206,21 @@ final class TermParser {
     if (in.atAny("true", "false")) {
       return notIf(negated, form(in.next().is("true") ? Kind.IS_TRUE : Kind.IS_FALSE, value));
     }
-    in.refuse("DOCUMENT", "NORMALIZED", "JSON");
+    in.refuse(
+        "DOCUMENT",
+        "JSON",
+        "NORMALIZED",
+        "NFC NORMALIZED",
+        "NFD NORMALIZED",
+        "NFKC NORMALIZED",
+        "NFKD NORMALIZED");
     in.expect("distinct", "from");
     return notIf(negated, form(Kind.IS_DISTINCT_FROM, value, right(Level.IS)));
   }
 
   private Term range(Term value, long valueSize) {
     boolean negated = in.accept("not");
-    in.refuse("SIMILAR TO", "OVERLAPS", "BETWEEN SYMMETRIC");
+    in.refuse("SIMILAR TO", "SIMILAR", "OVERLAPS", "BETWEEN SYMMETRIC");
     if (in.accept("in")) {
       return notIf(negated, in.parenthesized(() -> membership(value)));
     }

@@ -191,8 +191,11 @@ final class Tokens {
   <T> T parenthesized(Supplier<T> inside) {
     expect("(");
     T result = nested(inside);
-    if (at("union")) {
-      throw SqlException.unsupported("a subquery that starts with parentheses before its UNION");
+    refuse("INTERSECT", "EXCEPT");
+    if (atAny("union", "order", "limit", "offset", "fetch")) {
+      throw SqlException.unsupported(
+          "a subquery that starts with parentheses before its "
+              + peek().value().toUpperCase(Locale.ROOT));
     }
     expect(")");
     return result;

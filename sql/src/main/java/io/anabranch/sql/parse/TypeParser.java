@@ -10,6 +10,10 @@ import java.util.List;
 final class TypeParser {
   private static final int REAL_BITS = 24;
   private static final int DOUBLE_BITS = 53;
+  private static final int MAX_TYPE_TOKENS = 10;
+  private static final List<String> MORE_WORDS =
+      List.of("precision", "char", "character", "varying");
+
   private final Tokens in;
 
   TypeParser(Tokens in) {
@@ -17,8 +21,12 @@ final class TypeParser {
   }
 
   TypeName type() {
-    boolean bareCharacter = in.atAny("char", "character");
+    boolean bareCharacter = in.atAny("char", "character", "nchar", "national");
+    in.refuse("SETOF");
     TypeName type = scalar();
+    if (type.name().equals("interval") && atIntervalUnit()) {
+      throw SqlException.unsupported("an interval type with a list of fields");
+    }
     List<Integer> modifiers =
         bareCharacter && type.name().equals("bpchar") && type.modifiers().isEmpty()
             ? List.of(1)
@@ -42,21 +50,32 @@ final class TypeParser {
     if (!in.peek().isName()) {
       return false;
     }
-    Token second = in.peek(1);
-    return second.kind() == Token.Kind.STRING
-        || in.at("double", "precision")
-        || in.at("character", "varying")
-        || ((second.is("with") || second.is("without")) && in.peek(2).is("time"))
-        || (second.is("(")
-            && in.atAny(
-                "timestamp", "timestamptz", "numeric", "decimal", "varchar", "char", "character"));
+    int at = in.peek(1).is(".") ? 3 : 1;
+    while (at < MAX_TYPE_TOKENS && MORE_WORDS.stream().anyMatch(in.peek(at)::is)) {
+      at++;
+    }
+    if (at > 1
+        && !in.peek(1).is(".")
+        && !in.atAny("double", "national", "char", "character", "nchar", "bit")) {
+      return false;
+    }
+    if (in.peek(at).is("(")) {
+      do {
+        at++;
+      } while (at < MAX_TYPE_TOKENS
+          && (in.peek(at).kind() == Token.Kind.NUMBER || in.peek(at).is(",")));
+      if (!in.peek(at++).is(")")) {
+        return false;
+      }
+    }
+    return in.peek(at).kind() == Token.Kind.STRING
+        || ((in.peek(at).is("with") || in.peek(at).is("without")) && in.peek(at + 1).is("time"));
   }
 
   Term typedLiteral() {
     TypeName type = scalar();
     String text = in.string();
-    if (type.name().equals("interval")
-        && in.atAny("year", "month", "day", "hour", "minute", "second")) {
+    if (type.name().equals("interval") && atIntervalUnit()) {
       String unit = in.next().value();
       if (!text.matches("-?\\d+") || in.atAny("to", "(")) {
         throw SqlException.unsupported("a unit after an interval that is not one whole number");
@@ -64,6 +83,10 @@ final class TypeParser {
       text += " " + unit;
     }
     return new Term.Cast(new Term.Text(text), type);
+  }
+
+  private boolean atIntervalUnit() {
+    return in.atAny("year", "month", "day", "hour", "minute", "second");
   }
 
   private TypeName scalar() {
@@ -97,7 +120,9 @@ final class TypeParser {
       case "real" -> "float4";
       case "dec", "decimal" -> "numeric";
       case "double" -> in.accept("precision") ? "float8" : word;
-      case "char", "character" -> in.accept("varying") ? "varchar" : "bpchar";
+      case "bit" -> in.accept("varying") ? "varbit" : word;
+      case "national" -> in.acceptAny("char", "character") ? standardName("char") : word;
+      case "char", "character", "nchar" -> in.accept("varying") ? "varchar" : "bpchar";
       default -> word;
     };
   }

@@ -68,6 +68,7 @@ public sealed interface Term {
       IS_NULL,
       IS_TRUE,
       IS_FALSE,
+      IS_UNKNOWN,
       IS_DISTINCT_FROM,
       /** A value, then the list. */
       IN,

@@ -66,6 +66,29 @@ class ParserTest {
           SELECT DISTINCT ON (a) a FROM t | DISTINCT ON
           SELECT a FROM t EXCEPT SELECT 1 | EXCEPT
           SELECT * FROM ((SELECT 1) UNION SELECT 2) u | UNION
+          SELECT ((SELECT 1) LIMIT 1) | LIMIT
+          SELECT ((SELECT 1) EXCEPT SELECT 2) | EXCEPT
+          SELECT a::interval day to second | list of fields
+          SELECT N'a' | national
+          SELECT substring(a SIMILAR 'b' ESCAPE '#') | SIMILAR
+          SELECT a IS NOT NFKC NORMALIZED | NORMALIZED
+          SELECT COLLATION FOR (a) | COLLATION FOR
+          SELECT xmlelement(NAME a) | XMLELEMENT
+          SELECT ARRAY[[1], [2]] | dimensions
+          SELECT a[:1] | slice
+          SELECT ROW() | empty row
+          SELECT (a).* | composite
+          SELECT f(a := 1) | named argument
+          SELECT f(1, VARIADIC a) | VARIADIC
+          SELECT current_time | CURRENT_TIME
+          SELECT count(*) OVER (w) FROM t | named window
+          SELECT WHERE true | empty select list
+          SELECT 1 GROUP BY () | grouping set
+          SELECT * FROM ROWS FROM (f(), g()) | ROWS FROM
+          SELECT * FROM f() AS x (a int) | column definitions
+          SELECT * FROM current_date | CURRENT_DATE in FROM
+          SELECT * FROM (t CROSS JOIN u) j | alias for a join
+          SELECT * FROM t FOR UPDATE FOR SHARE | locking
           UPDATE t SET a = 1 FROM u | UPDATE ... FROM
           COPY t FROM '/etc/passwd' | file
           COMMIT AND CHAIN | AND CHAIN

@@ -1,4 +1,4 @@
-package io.anabranch.sql.bind;
+package io.anabranch.model.type;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;

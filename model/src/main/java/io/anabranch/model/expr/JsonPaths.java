@@ -1,0 +1,53 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.type.ArrayLiterals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the path or the list of keys that is a jsonb function's second argument. There are no array
+ * types, so it is text in the form of an array literal, such as '{a,0}'.
+ */
+final class JsonPaths {
+  static final Predicate<List<Expr>> REVISED =
+      Revisions.whenArgument(
+          1, String.class, text -> Revisions.differ(() -> original(text), () -> revised(text)));
+
+  private static final Pattern ORIGINAL_ELEMENT =
+      Pattern.compile("\\G\\s*+(?:\"((?:[^\"\\\\]|\\\\.)*+)\"\\s*+|([^\",{}\\\\]++))(?:,|$)");
+
+  private JsonPaths() {}
+
+  static List<@Nullable String> of(Arguments a) {
+    return a.revised() ? revised(a.text(1)) : original(a.text(1));
+  }
+
+  private static List<@Nullable String> revised(String literal) {
+    return ArrayLiterals.elements(literal, Integer.MAX_VALUE);
+  }
+
+  /** Takes NULL for a key of that name, and allows a last comma. */
+  private static List<@Nullable String> original(String literal) {
+    String text = literal.strip();
+    boolean braced = text.startsWith("{") && text.endsWith("}");
+    String inner = braced ? text.substring(1, text.length() - 1).strip() : "";
+    List<@Nullable String> elements = new ArrayList<>();
+    int end = 0;
+    for (var element = ORIGINAL_ELEMENT.matcher(inner); element.find(); end = element.end()) {
+      elements.add(
+          element.group(1) == null
+              ? element.group(2).strip()
+              : element.group(1).replaceAll("\\\\(.)", "$1"));
+    }
+    if (!braced || end < inner.length()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + literal + "\"");
+    }
+    return elements;
+  }
+}

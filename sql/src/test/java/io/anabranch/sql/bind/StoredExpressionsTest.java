@@ -1,0 +1,79 @@
+package io.anabranch.sql.bind;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.Wire;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
+import io.anabranch.sql.parse.Parser;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+
+/**
+ * Expressions that an earlier release stored must go on giving the results that its rows and
+ * indexes hold, while the same SQL, written today, gives the right ones.
+ */
+class StoredExpressionsTest {
+  @ParameterizedTest
+  @CsvFileSource(resources = "/stored-expressions.csv", delimiter = '|', quoteCharacter = '`')
+  void keepTheirResults(String zone, String sql, String before, String today, String base64) {
+    Bytes bytes = Bytes.wrap(Base64.getDecoder().decode(base64));
+    Expr stored = Wire.decode(Expr.class, bytes);
+    assertThat(result(stored)).isEqualTo(before);
+    assertThat(Wire.encode(Expr.class, Exprs.rewrite(stored, node -> node))).isEqualTo(bytes);
+
+    Expr bound = new Binder(Scope.EMPTY, Parameters.none()).bind(Parser.parseTerm(sql));
+    Expr written = Exprs.pin(bound, new Environment(0, zone), 0, List.of());
+    if (today.equals("=")) {
+      // Only an equal expression finds the index that was built from the stored one.
+      assertThat(written).isEqualTo(stored);
+    } else {
+      assertThat(result(Wire.decode(Expr.class, Wire.encode(Expr.class, written))))
+          .isEqualTo(today);
+    }
+  }
+
+  @Test
+  void keepTheirMeaningWhenAColumnChangesItsPrecision() {
+    ColumnId column = new ColumnId(1);
+    Expr stored =
+        new Expr.Call(
+            Type.TIMESTAMP,
+            "timezone",
+            List.of(
+                Exprs.constant(Type.TEXT, "MSK"), new Expr.ColumnRef(Type.TIMESTAMPTZ, column)));
+    Type rounded = Type.named("timestamptz", List.of(3));
+    Expr noon = Exprs.constant(rounded, TextFormat.parse(rounded, "2012-07-01 12:00", Zone.UTC));
+    assertThat(result(Retyping.rebind(stored, Map.of(column, noon))))
+        .isEqualTo("2012-07-01 15:00:00");
+  }
+
+  @Test
+  void nameTheZoneThatTheyReallyUse() {
+    assertThat(new Environment(0, "CET", null, null).zoneName()).isEqualTo("<+01>-01");
+    assertThat(new Environment(0, "PST", null, null).zoneName()).isEqualTo("<-08>+08");
+    assertThat(new Environment(0, "UTC", null, null).zoneName()).isEqualTo("UTC");
+    assertThat(new Environment(0, "CET").zoneName()).isEqualTo("CET");
+  }
+
+  private static String result(Expr expr) {
+    try {
+      Object value = Evaluator.constant(expr, List.of(), Environment.DEFAULT);
+      return value == null ? "null" : TextFormat.format(expr.type(), value, Zone.UTC);
+    } catch (SqlException e) {
+      return e.state().code();
+    }
+  }
+}
