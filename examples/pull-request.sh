@@ -2,12 +2,17 @@
 # A branch for each pull request. See docs/ci-branches.md.
 #
 #   pull-request.sh test NUMBER COMMAND...   runs COMMAND on a fresh branch, then requests its merge
-#   pull-request.sh merge NUMBER             applies the approved merge, and drops the branch
+#   pull-request.sh run NUMBER COMMAND...    runs another COMMAND on that branch
+#   pull-request.sh merge NUMBER             applies the approved merge, records its migrations in
+#                                            production, and drops the branch
 #   pull-request.sh close NUMBER             drops the branch
+#
+#   RECORD_TOKEN      the token that records migrations, if the usual one may not write production
+#   MIGRATION_TABLE   the migration tool's history table, if record-migrations does not know it
 set -eu
 
 usage() {
-  echo "usage: $0 test NUMBER COMMAND... | merge NUMBER | close NUMBER" >&2
+  echo "usage: $0 test NUMBER COMMAND... | run NUMBER COMMAND... | merge NUMBER | close NUMBER" >&2
   exit 2
 }
 
@@ -23,18 +28,36 @@ drop_if_present() {
   esac
 }
 
+on_branch() {
+  url=$(anabranch url "$branch")
+  DATABASE_URL=$url "$@"
+}
+
+# The branch holds the only record of what was run, so a failure here must keep it.
+record_migrations() {
+  merge=$(anabranch merge status "$branch" --json)
+  case $merge in
+    *'"migration_tables":[]'*) [ -n "${MIGRATION_TABLE:-}" ] || return 0 ;;
+  esac
+  ANABRANCH_TOKEN=${RECORD_TOKEN:-${ANABRANCH_TOKEN:-}} \
+    anabranch record-migrations "$branch" ${MIGRATION_TABLE:+--table "$MIGRATION_TABLE"}
+}
+
 case $action in
   test)
     [ $# -ge 1 ] || usage
     drop_if_present
     anabranch branch create "$branch" --expires 14d
-    DATABASE_URL=$(anabranch url "$branch")
-    export DATABASE_URL
-    "$@"
+    on_branch "$@"
     anabranch merge request "$branch"
+    ;;
+  run)
+    [ $# -ge 1 ] || usage
+    on_branch "$@"
     ;;
   merge)
     anabranch merge apply "$branch"
+    record_migrations
     anabranch branch drop "$branch"
     ;;
   close)

@@ -152,7 +152,11 @@ public final class ApiClient {
   }
 
   public MergeStatus requestMerge(String branch) {
-    return call(Endpoint.MERGE_REQUEST, branch);
+    return requestMerge(branch, Messages.RequestMerge.CHECKED);
+  }
+
+  public MergeStatus requestMerge(String branch, Messages.RequestMerge request) {
+    return call(Endpoint.MERGE_REQUEST, branch, request);
   }
 
   public MergeStatus approveMerge(String branch, @Nullable Long revision) {

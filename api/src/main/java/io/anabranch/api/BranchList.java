@@ -5,7 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** All branches, in order of creation. */
 public record BranchList(List<Entry> branches) {
-  /** One branch, with the lag of its slowest shard. Times are in ISO 8601. */
+  /**
+   * One branch, with the lag of its slowest shard. Times are in ISO 8601. Lag and misfits are null
+   * unless every shard answered.
+   *
+   * @param problem why it is not being fed, or why that is not known
+   */
   public record Entry(
       String name,
       BranchState state,
@@ -13,6 +18,7 @@ public record BranchList(List<Entry> branches) {
       String createdAt,
       @Nullable String expiresAt,
       MergeStatus.@Nullable State merge,
-      long lagMs,
-      long misfitRows) {}
+      @Nullable Long lagMs,
+      @Nullable Long misfitRows,
+      @Nullable String problem) {}
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * One branch on every shard.
  *
  * @param clusterDiskBytes what the mirror and all branches take, counting one replica of each shard
+ * @param problem why it is not being fed
  */
 public record BranchStatus(
     String name,
@@ -16,7 +17,8 @@ public record BranchStatus(
     List<Shard> shards,
     String owner,
     @Nullable String expiresAt,
-    long clusterDiskBytes) {
+    long clusterDiskBytes,
+    @Nullable String problem) {
   /** The branch on one shard. The applied position is P. */
   public record Shard(
       int shard,

@@ -5,6 +5,7 @@ import io.anabranch.api.Messages.Approve;
 import io.anabranch.api.Messages.CreateBranch;
 import io.anabranch.api.Messages.DatabaseUrl;
 import io.anabranch.api.Messages.Empty;
+import io.anabranch.api.Messages.RequestMerge;
 import io.anabranch.api.Messages.Roles;
 import io.anabranch.api.Messages.SchemaText;
 import io.anabranch.api.Messages.WaitFor;
@@ -65,8 +66,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Empty, MergeHistory> MERGES = get("/merges", MergeHistory.class);
   public static final Endpoint<Empty, MergeStatus> MERGE =
       get("/branches/{name}/merge", MergeStatus.class);
-  public static final Endpoint<Empty, MergeStatus> MERGE_REQUEST =
-      post("/branches/{name}/merge/request", MergeStatus.class);
+  public static final Endpoint<RequestMerge, MergeStatus> MERGE_REQUEST =
+      new Endpoint<>(
+          Method.POST, "/branches/{name}/merge/request", RequestMerge.class, MergeStatus.class);
   public static final Endpoint<Approve, MergeStatus> MERGE_APPROVE =
       new Endpoint<>(
           Method.POST, "/branches/{name}/merge/approve", Approve.class, MergeStatus.class);

@@ -10,6 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether nothing more will happen without a command
  * @param waitingFor the branches whose merges are ahead of this one
  * @param problem why it is blocked or refused
+ * @param revision of the branch, as in its diff
+ * @param owner who created the branch
+ * @param authors who created, edited or requested it, and so may not approve it
+ * @param ownRows the rows written on the branch, which stay behind
+ * @param migrationTables those of their tables that hold a migration tool's history
+ * @param misfits until the merge is applied, the rows of production that would block it
+ * @param stalled why it makes no progress, such as a shard that is down
  */
 public record MergeStatus(
     State state,
@@ -27,7 +34,16 @@ public record MergeStatus(
     List<String> warnings,
     Estimate estimate,
     List<String> waitingFor,
-    @Nullable Problem problem) {
+    @Nullable Problem problem,
+    long revision,
+    boolean postponeSwap,
+    String owner,
+    List<String> authors,
+    List<OwnRows> ownRows,
+    List<String> migrationTables,
+    List<Misfits.Misfit> misfits,
+    long misfitRows,
+    @Nullable String stalled) {
   /** The states of a merge. */
   public enum State {
     @WireTag(0x0fc164)
@@ -58,9 +74,21 @@ public record MergeStatus(
   public record Shard(
       int shard, long swapPosition, long rowsCopied, long rowsTotal, long misfitRows) {}
 
-  /** What the merge will cost. Disk counts one replica of every shard. */
+  /** The rows of one table that were written or deleted on the branch. */
+  public record OwnRows(String table, long rows) {}
+
+  /**
+   * What the merge will cost. Disk counts one replica of every shard.
+   *
+   * @param scannedTables those that are not rebuilt, but read whole to check a new constraint; null
+   *     if there are none
+   */
   public record Estimate(
-      List<Rebuild> rebuiltTables, long rows, long diskBytes, double expectedSeconds) {}
+      List<Rebuild> rebuiltTables,
+      long rows,
+      long diskBytes,
+      double expectedSeconds,
+      @Nullable List<String> scannedTables) {}
 
   /** A table whose rows or indexes must be built again. */
   public record Rebuild(String table, long rows, long diskBytes) {}

@@ -21,6 +21,11 @@ public final class Messages {
   /** If the positions were not reached yet, ask again with them. */
   public record Waited(boolean reached, List<Long> positions) {}
 
+  /** Opens a merge, setting aside the checks that {@link Waiver} describes. */
+  public record RequestMerge(boolean withoutRows, boolean repeat) {
+    public static final RequestMerge CHECKED = new RequestMerge(false, false);
+  }
+
   /** Approves a merge; with a revision, only if that is the one that was requested. */
   public record Approve(@Nullable Long revision) {}
 

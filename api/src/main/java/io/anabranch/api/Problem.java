@@ -2,10 +2,19 @@ package io.anabranch.api;
 
 import io.anabranch.base.WireTag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Why a request or an operation did not succeed: the body of every error answer. */
+/**
+ * Why a request or an operation did not succeed: the body of every error answer.
+ *
+ * @param waivers what a merge request would have to set aside, if that is all that stops it
+ */
 public record Problem(
-    Kind kind, String message, List<Diff.Conflict> conflicts, List<Misfits.Misfit> misfits) {
+    Kind kind,
+    String message,
+    List<Diff.Conflict> conflicts,
+    List<Misfits.Misfit> misfits,
+    @Nullable List<Waiver> waivers) {
   /** The kinds of failure, with their HTTP status. */
   public enum Kind {
     @WireTag(0xe55f1d)
@@ -38,10 +47,10 @@ public record Problem(
   }
 
   public Problem(Kind kind, String message) {
-    this(kind, message, List.of(), List.of());
+    this(kind, message, List.of(), List.of(), null);
   }
 
   public Problem as(Kind other) {
-    return new Problem(other, message, conflicts, misfits);
+    return new Problem(other, message, conflicts, misfits, waivers);
   }
 }

@@ -6,6 +6,7 @@ import io.anabranch.api.ApiClient;
 import io.anabranch.api.BranchList;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Endpoint;
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.protocol.control.ScramVerifier;
@@ -45,6 +46,35 @@ class AccessTest extends CatalogFixture {
             "requester merge.request",
             "editor ddl",
             "owner branch.create");
+  }
+
+  @Test
+  void aDeveloperCannotUndoOrFinishAnothersWork() {
+    ApiClient owner = catalog.user("owner", Role.DEVELOPER);
+    ApiClient colleague = catalog.user("colleague", Role.DEVELOPER);
+    ApiClient approver = catalog.user("approver", Role.APPROVER);
+    catalog.createBranch(owner, "b");
+    catalog.ddl("b", "ALTER TABLE t ADD a int");
+    owner.await(owner.pauseBranch("b"), _ -> {});
+    owner.requestMerge("b");
+    approver.approveMerge("b", null);
+    owner.applyMerge("b", true);
+    catalog.settle("b");
+
+    for (Runnable command :
+        List.<Runnable>of(
+            () -> colleague.pauseBranch("b"),
+            () -> colleague.resumeBranch("b"),
+            () -> colleague.rebaseBranch("b"),
+            () -> colleague.applyMerge("b", false),
+            () -> colleague.swapMerge("b"),
+            () -> colleague.cancelMerge("b"))) {
+      assertProblem(Kind.FORBIDDEN, "only owner, an approver or an administrator", command);
+    }
+    assertThat(colleague.requestMerge("b").state()).isEqualTo(MergeStatus.State.READY);
+    approver.await(approver.resumeBranch("b"), _ -> {});
+    approver.swapMerge("b");
+    assertThat(catalog.settle("b").state()).isEqualTo(MergeStatus.State.MERGED);
   }
 
   @Test

@@ -43,6 +43,17 @@ class BranchTest extends CatalogFixture {
   }
 
   @Test
+  void aClockThatJumpsExpiresOnlyABranchThatHasLivedItsTime() {
+    admin.await(admin.createBranch("week", false, Duration.ofDays(7)), _ -> {});
+    admin.await(admin.createBranch("brief", false, Duration.ofSeconds(4)), _ -> {});
+    catalog.clockError = Duration.ofDays(8);
+    catalog.await(() -> admin.branches().branches().size() < 2);
+    assertThat(admin.branches().branches())
+        .extracting(BranchList.Entry::name)
+        .containsExactly("week");
+  }
+
+  @Test
   void dropStopsASeed() {
     catalog.branches.building = true;
     Operation creation = admin.createBranch("b", false, null);

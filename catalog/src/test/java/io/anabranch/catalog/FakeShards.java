@@ -18,6 +18,7 @@ import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.OwnWriteRequests;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
@@ -265,6 +266,9 @@ final class FakeShards {
       serve(
           BranchRequests.Drop.class,
           drop -> step(drop.branch(), drop.step(), () -> branches.remove(drop.branch())));
+      serve(
+          OwnWriteRequests.Summarize.class, _ -> new OwnWriteRequests.Summary(Map.of(), List.of()));
+      serve(BranchRequests.ListMisfits.class, _ -> Misfit.Listing.NONE);
       serve(BranchRequests.Await.class, await -> report(await.branch()));
       serve(
           BranchRequests.Inspect.class,

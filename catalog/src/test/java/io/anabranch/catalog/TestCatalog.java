@@ -2,6 +2,7 @@ package io.anabranch.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
@@ -26,6 +27,7 @@ import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.sql.print.SqlPrinter;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -52,6 +54,10 @@ import java.util.stream.Stream;
  */
 final class TestCatalog implements AutoCloseable {
   static final String ADMIN_TOKEN = "the-admin-token";
+
+  /** Added to the date, and to the clock that should only tick, of every replica. */
+  volatile Duration clockError = Duration.ZERO;
+
   final Scheduler scheduler = new SystemScheduler();
   final MemoryNetwork network = new MemoryNetwork(scheduler);
   final FakeShards production = new FakeShards(network, scheduler, NodeKind.PRODUCTION_SHARD, null);
@@ -94,7 +100,23 @@ final class TestCatalog implements AutoCloseable {
             new Topology(production.replicas(), branches.replicas(), ids),
             members,
             new Token(ADMIN_TOKEN));
-    replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), scheduler));
+    replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
+  }
+
+  private Scheduler withClockError() {
+    return Reflection.newProxy(
+        Scheduler.class,
+        (_, method, arguments) -> {
+          try {
+            return switch (method.getName()) {
+              case "epochMillis" -> scheduler.epochMillis() + clockError.toMillis();
+              case "nanos" -> scheduler.nanos() + clockError.toNanos();
+              default -> method.invoke(scheduler, arguments);
+            };
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
   }
 
   void restartAll() {

@@ -46,7 +46,7 @@ final class BranchCommand extends Subcommand {
         tool.client().branches(),
         list ->
             Words.table(
-                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE",
+                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE,PROBLEM",
                 list.branches(),
                 branch ->
                     Arrays.asList(
@@ -55,7 +55,8 @@ final class BranchCommand extends Subcommand {
                         branch.owner(),
                         branch.createdAt(),
                         branch.expiresAt(),
-                        branch.merge())));
+                        branch.merge(),
+                        branch.problem())));
   }
 
   @Command(name = "drop", description = "Drop a branch and free its disk.")

@@ -40,6 +40,7 @@ public final class Main {
           new Entry("branch", () -> new BranchCommand()),
           new Entry("diff", () -> new DiffCommand()),
           new Entry("merge", () -> new MergeCommand()),
+          new Entry("record-migrations", () -> new RecordMigrationsCommand()),
           new Entry("user", () -> new UserCommand()),
           new Entry("audit", () -> new ClusterCommands.Audit()),
           new Entry("bench", () -> new BenchCommand()),

@@ -3,6 +3,7 @@ package io.anabranch.cli;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Messages;
 import io.anabranch.api.Operation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,18 @@ final class MergeCommand extends Subcommand {
   @Command(
       name = "request",
       description = "Open a merge of the branch's present schema, and show what it will cost.")
-  int request(@Parameters(paramLabel = "NAME") String branch) {
-    MergeStatus merge = tool.client().requestMerge(branch);
+  int request(
+      @Parameters(paramLabel = "NAME") String branch,
+      @Option(
+              names = "--without-rows",
+              description = "Even if the branch ran a backfill, whose values stay behind.")
+          boolean withoutRows,
+      @Option(
+              names = "--repeat",
+              description = "Even if an earlier merge rewrote a column in the same way.")
+          boolean repeat) {
+    MergeStatus merge =
+        tool.client().requestMerge(branch, new Messages.RequestMerge(withoutRows, repeat));
     tool.print(merge, Reports::mergeRequest);
     return exitCode(merge);
   }
@@ -111,7 +122,8 @@ final class MergeCommand extends Subcommand {
                   Words.name(step.state())
                       + (step.waitingFor().isEmpty()
                           ? ""
-                          : " behind " + String.join(", ", step.waitingFor())),
+                          : " behind " + String.join(", ", step.waitingFor()))
+                      + (step.stalled() == null ? "" : " (" + Words.plain(step.stalled()) + ")"),
                   step.rowsCopied(),
                   step.rowsTotal(),
                   Operation.Unit.ROWS));
@@ -120,6 +132,10 @@ final class MergeCommand extends Subcommand {
 
   private int report(MergeStatus merge) {
     tool.print(merge, Reports::merge);
+    if (merge.state() == MergeStatus.State.MERGED && !merge.migrationTables().isEmpty()) {
+      // With --json the reminder must still reach whoever reads a script's log.
+      (tool.json() ? System.err : System.out).println(Reports.migrationReminder(merge));
+    }
     return exitCode(merge);
   }
 

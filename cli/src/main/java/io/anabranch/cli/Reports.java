@@ -46,6 +46,7 @@ final class Reports {
                 Words.name(status.state()),
                 Words.count(status.misfitRows()),
                 Words.count(status.ownRows()))
+        + (status.problem() == null ? "" : "Problem: " + Words.plain(status.problem()) + "\n")
         + Words.table(
             "SHARD,START,APPLIED,PRODUCTION,LAG MS",
             status.shards(),
@@ -105,10 +106,50 @@ final class Reports {
                 + "Expected time: "
                 + Words.seconds(estimate.expectedSeconds())
                 + "\n";
-    return changes(merge.changes(), merge.warnings()) + "\n" + cost + merge(merge);
+    String scans =
+        estimate.scannedTables() == null
+            ? ""
+            : "Read whole, to check new constraints: "
+                + Words.plain(String.join(", ", estimate.scannedTables()))
+                + "\n";
+    return changes(merge.changes(), merge.warnings())
+        + "\n"
+        + cost
+        + scans
+        + rows(merge)
+        + standing(merge);
+  }
+
+  static String migrationReminder(MergeStatus merge) {
+    return "The branch wrote migration history (%s), which a merge does not carry. Record it, or the migrations will run again.\nNext: anabranch record-migrations %s"
+        .formatted(String.join(", ", merge.migrationTables()), merge.branch());
+  }
+
+  /** What the merge leaves behind, and what would block it. */
+  private static String rows(MergeStatus merge) {
+    return (merge.ownRows().isEmpty()
+            ? ""
+            : "Rows written on the branch stay behind:\n"
+                + Words.table(
+                    "TABLE,ROWS",
+                    merge.ownRows(),
+                    own -> List.of(own.table(), Words.count(own.rows()))))
+        + (merge.misfits().isEmpty()
+            ? ""
+            : "Misfits in production:\n"
+                + misfits(new Misfits(merge.misfits(), merge.misfitRows())).stripTrailing()
+                + "\n");
   }
 
   static String merge(MergeStatus merge) {
+    boolean underReview =
+        merge.state() == MergeStatus.State.REQUESTED || merge.state() == MergeStatus.State.APPROVED;
+    return underReview
+        ? changes(List.of(), merge.warnings()) + rows(merge) + standing(merge)
+        : standing(merge);
+  }
+
+  private static String standing(MergeStatus merge) {
     var text =
         new StringBuilder(
             "The merge of %s is %s."
@@ -132,6 +173,9 @@ final class Reports {
     }
     if (!merge.waitingFor().isEmpty()) {
       text.append(" It waits for: ").append(String.join(", ", merge.waitingFor())).append('.');
+    }
+    if (merge.stalled() != null) {
+      text.append(" It is held up: ").append(Words.plain(merge.stalled()));
     }
     if (merge.problem() != null) {
       text.append('\n').append(problem(merge.problem()).stripTrailing());

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -85,6 +86,7 @@ class AccessControlTest {
     assertThat(example(bin, ci, "close", "7")).isZero();
 
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM t")).containsExactly("1|null");
+    aMigrationToolsHistoryFollowsItsMerge(bin, ci, reviewer);
     assertThat(cluster.ok("merge", "history").at("/merges/0/approved_by").asText())
         .isEqualTo("reviewer");
     assertThat(cluster.ok("audit").get("entries"))
@@ -93,8 +95,28 @@ class AccessControlTest {
                 && entry.get("detail").asText().contains("ADD note"));
   }
 
+  private static void aMigrationToolsHistoryFollowsItsMerge(Path bin, String ci, String reviewer)
+      throws Exception {
+    String migrate =
+        "psql \"$DATABASE_URL\" -c 'CREATE TABLE knex_migrations (id serial PRIMARY KEY, name text)'"
+            + " -c \"INSERT INTO knex_migrations (name) VALUES ('first')\"";
+    assertThat(example(bin, ci, "test", "8", "sh", "-c", migrate)).isZero();
+    assertThat(as(reviewer, "merge", "approve", "pr-8").exitCode()).isZero();
+    assertThat(example(bin, ci, "merge", "8")).as("with no right to write production").isOne();
+    Map<String, String> recording = new HashMap<>(environment(ci));
+    recording.put("RECORD_TOKEN", addUser("recorder", "developer,application"));
+    assertThat(example(bin, recording, "merge", "8")).isZero();
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))
+        .containsExactly("1|first");
+  }
+
   private static int example(Path bin, String token, String... arguments) throws Exception {
-    ProcessBuilder script = CommandLine.prepare(environment(token), List.of());
+    return example(bin, environment(token), arguments);
+  }
+
+  private static int example(Path bin, Map<String, String> environment, String... arguments)
+      throws Exception {
+    ProcessBuilder script = CommandLine.prepare(environment, List.of());
     script.command(
         Stream.concat(Stream.of("../examples/pull-request.sh"), Stream.of(arguments)).toList());
     script

@@ -8,8 +8,6 @@ import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.api.config.CommandContext.Progress;
 import io.anabranch.bench.workload.Database;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -39,12 +37,7 @@ public record Cluster(
   }
 
   private String url(String database) {
-    String url = api.url(database).url();
-    return authority
-        .filter(_ -> url.contains("?sslmode="))
-        .map(file ->
-            url + "&sslrootcert=" + URLEncoder.encode(file.toString(), StandardCharsets.UTF_8))
-        .orElse(url);
+    return Database.trusting(api.url(database).url(), authority);
   }
 
   public int shards() {

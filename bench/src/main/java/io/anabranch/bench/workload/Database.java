@@ -6,7 +6,9 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,6 +62,15 @@ public final class Database {
         urls,
         URLDecoder.decode(parts.group(1), StandardCharsets.UTF_8),
         URLDecoder.decode(parts.group(2), StandardCharsets.UTF_8));
+  }
+
+  /** Returns a URL that checks the server's certificate against an authority, if it has TLS. */
+  public static String trusting(String url, Optional<Path> authority) {
+    return authority
+        .filter(_ -> url.contains("?sslmode="))
+        .map(file ->
+            url + "&sslrootcert=" + URLEncoder.encode(file.toString(), StandardCharsets.UTF_8))
+        .orElse(url);
   }
 
   public Connection connect() throws SQLException {

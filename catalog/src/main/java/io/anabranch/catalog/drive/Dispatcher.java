@@ -2,11 +2,8 @@ package io.anabranch.catalog.drive;
 
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
-import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
-import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
@@ -26,12 +23,12 @@ public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
   private static final Duration BUG_PAUSE = Duration.ofSeconds(2);
-  private static final Duration EXPIRY_CHECK = Duration.ofSeconds(1);
-  private static final String SYSTEM_USER = "(expiry)";
+
   private final Leader leader;
   private final Term term;
   private final CutGuard guard;
   private final CutMaker cuts;
+  private final Expiry expiry;
 
   /** The id of the task that was last started for each database. */
   private final Map<DatabaseId, String> started = new HashMap<>();
@@ -41,20 +38,19 @@ public final class Dispatcher {
     this.term = leader.term();
     this.guard = new CutGuard(leader);
     this.cuts = new CutMaker(leader, guard);
+    this.expiry = new Expiry(leader);
   }
 
   /** Runs until the term ends. */
   public void run() {
     while (term.isActive()) {
-      CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), EXPIRY_CHECK);
+      CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), Expiry.PERIOD);
       started.values().retainAll(state.tasks().keySet());
       for (Task task : due(state)) {
         started.put(task.database(), task.id());
         leader.scheduler().spawn("catalog-task", () -> work(task));
       }
-      if (!expired(state).isEmpty()) {
-        term.update(this::dropExpired);
-      }
+      expiry.check();
     }
   }
 
@@ -64,23 +60,6 @@ public final class Dispatcher {
         .filter(task -> seen.add(task.database()))
         .filter(task -> !task.id().equals(started.get(task.database())))
         .toList();
-  }
-
-  private List<Branch> expired(CatalogState state) {
-    return state.branches().values().stream()
-        .filter(branch ->
-            branch.expires() != null
-                && branch.expires().isBefore(term.now())
-                && branch.phase() != Branch.Phase.DROPPING)
-        .filter(branch -> state.latestMerge(branch.id()).filter(Merge::isUnderWay).isEmpty())
-        .toList();
-  }
-
-  private void dropExpired(Draft draft) {
-    for (Branch branch : expired(draft.state())) {
-      draft.drop("expire-" + branch.id().value(), branch, SYSTEM_USER);
-      draft.audit(SYSTEM_USER, "branch.drop", branch.name(), "expired");
-    }
   }
 
   /** Runs a task again and again from its durable state, until it has ended or the term has. */

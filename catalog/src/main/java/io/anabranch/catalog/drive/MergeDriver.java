@@ -84,6 +84,13 @@ final class MergeDriver implements SwitchDriver.Owner {
           }
           if (after.state() != before.state()) {
             draft.put(after);
+            if (after.state() == State.BLOCKED) {
+              draft.audit(
+                  task.user(),
+                  "merge.blocked",
+                  after.branchName(),
+                  "misfit rows: " + built.misfitCount());
+            }
           }
           return true;
         });
@@ -99,8 +106,7 @@ final class MergeDriver implements SwitchDriver.Owner {
       return merge;
     }
     if (built.misfitCount() > 0) {
-      return merge.built(
-          State.BLOCKED, built.report(), Refusals.blocked(merge.branchName(), built));
+      return merge.built(State.BLOCKED, built.report(), Refusals.blocked(merge, built));
     }
     return merge.built(
         merge.standing().postponeSwap() ? State.READY : State.SWAPPING, built.report(), null);

@@ -9,11 +9,19 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -67,13 +75,40 @@ public final class MergePlanner {
         branch.rowsPerSecond() > 0
             ? branch.rowsPerSecond()
             : ASSUMED_ROWS_PER_SECOND * leader.production().count();
+    List<String> scanned = scanned(diff);
     var estimate =
         new MergeStatus.Estimate(
             rebuilds,
             rows,
             rebuilds.stream().mapToLong(MergeStatus.Rebuild::diskBytes).sum(),
-            FIXED_SECONDS + Math.round(10.0 * rows / rate) / 10.0);
-    return new Plan(diff, new Merge.Proposal(changesOf(diff), diff.warnings(), estimate));
+            FIXED_SECONDS + Math.round(10.0 * rows / rate) / 10.0,
+            scanned.isEmpty() ? null : scanned);
+    return new Plan(
+        diff,
+        new Merge.Proposal(
+            changesOf(diff), diff.warnings(), estimate, Rewrites.of(diff.forProduction())));
+  }
+
+  /** Names the tables that keep their rows, each of which must pass a new constraint. */
+  private static List<String> scanned(MergeResult diff) {
+    List<String> names = new ArrayList<>();
+    for (TableChange change : diff.forProduction().tables()) {
+      if (change instanceof TableChange.Altered altered
+          && !diff.rebuilt().contains(change.id())
+          && !rules(altered.before()).containsAll(rules(altered.after()))) {
+        names.add(altered.before().name());
+      }
+    }
+    return names;
+  }
+
+  private static Set<Expr> rules(Table table) {
+    return Stream.concat(
+            table.checks().stream().map(Check::condition),
+            table.columns().stream()
+                .filter(Column::notNull)
+                .map(column -> new Expr.Not(new Expr.IsNull(column.reference()))))
+        .collect(Collectors.toSet());
   }
 
   public static List<Diff.Change> changesOf(MergeResult diff) {

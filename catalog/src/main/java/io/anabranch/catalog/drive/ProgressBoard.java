@@ -5,6 +5,7 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** How far the running tasks are. It is kept in memory: a new leader asks the shards again. */
 public final class ProgressBoard {
@@ -24,6 +25,12 @@ public final class ProgressBoard {
   }
 
   private final Map<String, Activity> activities = new ConcurrentHashMap<>();
+  private final Map<String, String> troubles = new ConcurrentHashMap<>();
+
+  /** Returns why a task is held up, or null if it is not. */
+  public @Nullable String troubleOf(String taskId) {
+    return troubles.get(taskId);
+  }
 
   public Activity of(String taskId) {
     return activities.getOrDefault(taskId, Activity.WAITING);
@@ -31,6 +38,7 @@ public final class ProgressBoard {
 
   void show(Task task, Activity activity) {
     activities.put(task.id(), activity);
+    troubles.remove(task.id());
   }
 
   /** Says why a task is held up, and keeps its figures. */
@@ -40,9 +48,11 @@ public final class ProgressBoard {
         task,
         new Activity(
             text, last.done(), last.total(), last.unit(), last.verifying(), last.report()));
+    troubles.put(task.id(), text);
   }
 
   void clear(Task task) {
     activities.remove(task.id());
+    troubles.remove(task.id());
   }
 }

@@ -5,11 +5,11 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.protocol.Misfit;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The reasons for which a schema change is refused, in words that say what to do next. */
 public final class Refusals {
@@ -47,7 +47,7 @@ public final class Refusals {
         Problem.Kind.REFUSED, first.state(), first.reason(), detail, null, List.of(), named);
   }
 
-  static Failure blocked(String branch, SwitchDriver.Built built) {
+  static Failure blocked(Merge merge, SwitchDriver.Built built) {
     String message =
         "the merge is blocked by "
             + rows(built.misfitCount())
@@ -57,7 +57,9 @@ public final class Refusals {
         SqlState.CHECK_VIOLATION,
         message,
         null,
-        "Fix or delete them, then run: anabranch merge apply " + branch,
+        "Fix or delete them, then run: anabranch merge apply "
+            + merge.branchName()
+            + (merge.standing().postponeSwap() ? " --postpone-swap" : ""),
         List.of(),
         name(built));
   }
@@ -74,13 +76,7 @@ public final class Refusals {
   }
 
   private static List<Failure.ShardMisfit> name(SwitchDriver.Built built) {
-    return IntStream.range(0, built.misfits().size())
-        .boxed()
-        .flatMap(shard ->
-            built.misfits().get(shard).first().stream()
-                .map(misfit -> new Failure.ShardMisfit(shard, misfit)))
-        .limit(NAMED_MISFITS)
-        .toList();
+    return Failure.ShardMisfit.first(built.misfits(), NAMED_MISFITS);
   }
 
   private static String rows(long count) {

@@ -20,10 +20,21 @@ public final class Shards {
 
   private final Router router;
   private final Scheduler scheduler;
+  private final Duration patience;
 
   public Shards(Router router, Scheduler scheduler) {
+    this(router, scheduler, PATIENCE);
+  }
+
+  private Shards(Router router, Scheduler scheduler, Duration patience) {
     this.router = router;
     this.scheduler = scheduler;
+    this.patience = patience;
+  }
+
+  /** Returns the same shards, each of which is waited for this long. */
+  public Shards withPatience(Duration other) {
+    return new Shards(router, scheduler, other);
   }
 
   public int count() {
@@ -35,16 +46,16 @@ public final class Shards {
   }
 
   public <R> R ask(int shard, Request<R> request) {
-    return scheduler.await(router.call(shard, request, PATIENCE));
+    return scheduler.await(router.call(shard, request, patience));
   }
 
   public <R> List<R> askAll(Request<R> request) {
-    return scheduler.await(router.callAll(request, PATIENCE));
+    return scheduler.await(router.callAll(request, patience));
   }
 
   public <R> List<R> askEach(IntFunction<Request<R>> request) {
     return IntStream.range(0, count())
-        .mapToObj(shard -> router.call(shard, request.apply(shard), PATIENCE))
+        .mapToObj(shard -> router.call(shard, request.apply(shard), patience))
         .toList()
         .stream()
         .map(scheduler::await)

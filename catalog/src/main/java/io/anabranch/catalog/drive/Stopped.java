@@ -6,7 +6,7 @@ import io.anabranch.catalog.state.Failure;
 public final class Stopped extends RuntimeException {
   private final transient Failure failure;
 
-  Stopped(Failure failure) {
+  public Stopped(Failure failure) {
     super(failure.message(), null, false, false);
     this.failure = failure;
   }

@@ -88,11 +88,11 @@ public final class ApiService {
   private static void addBranches(Routes routes, BranchCommands commands, BranchReports reports) {
     routes.add(Endpoint.CREATE, DEVELOPERS, commands::create);
     routes.add(Endpoint.DROP, DEVELOPERS, (caller, name, _) -> commands.drop(caller, name));
-    routes.add(Endpoint.PAUSE, DEVELOPERS, (caller, name, _) -> commands.pause(caller, name));
-    routes.add(Endpoint.RESUME, DEVELOPERS, (caller, name, _) -> commands.resume(caller, name));
+    routes.add(Endpoint.PAUSE, REVIEWERS, (caller, name, _) -> commands.pause(caller, name));
+    routes.add(Endpoint.RESUME, REVIEWERS, (caller, name, _) -> commands.resume(caller, name));
     routes.add(Endpoint.RESET, DEVELOPERS, (caller, name, _) -> commands.reset(caller, name));
-    routes.add(Endpoint.REBASE, DEVELOPERS, (caller, name, _) -> commands.rebase(caller, name));
-    routes.add(Endpoint.OPERATION, DEVELOPERS, (_, id, _) -> commands.follow(id));
+    routes.add(Endpoint.REBASE, REVIEWERS, (caller, name, _) -> commands.rebase(caller, name));
+    routes.add(Endpoint.OPERATION, REVIEWERS, (_, id, _) -> commands.follow(id));
     routes.add(Endpoint.VERIFY, DEVELOPERS, (caller, name, _) -> reports.verify(caller, name));
     routes.add(Endpoint.WAIT, REVIEWERS, (_, name, request) -> reports.waitFor(name, request));
     routes.add(Endpoint.BRANCHES, REVIEWERS, (_, _, _) -> reports.list());
@@ -103,13 +103,13 @@ public final class ApiService {
   private static void addMerges(Routes routes, MergeCommands commands, MergeReports reports) {
     routes.add(Endpoint.DIFF, REVIEWERS, (_, name, _) -> reports.diff(name));
     routes.add(Endpoint.MERGES, REVIEWERS, (_, _, _) -> reports.history());
-    routes.add(Endpoint.MERGE, REVIEWERS, (_, name, _) -> reports.status(name));
+    routes.add(Endpoint.MERGE, REVIEWERS, (_, name, _) -> reports.review(name));
     routes.add(Endpoint.MERGE_WAIT, REVIEWERS, (_, name, _) -> reports.follow(name));
     routes.add(
         Endpoint.MERGE_REQUEST,
         DEVELOPERS,
-        (caller, name, _) -> {
-          commands.request(caller, name);
+        (caller, name, request) -> {
+          commands.request(caller, name, request);
           return reports.status(name);
         });
     routes.add(
@@ -117,7 +117,7 @@ public final class ApiService {
         APPROVERS,
         (caller, name, request) -> {
           commands.approve(caller, name, request.revision());
-          return reports.status(name);
+          return reports.review(name);
         });
     routes.add(
         Endpoint.MERGE_APPLY,

@@ -71,7 +71,8 @@ final class BranchCommands {
                   lifetime == null ? null : draft.now().plusSeconds(lifetime),
                   Branch.Phase.SEEDING,
                   Branch.Definition.unedited(state.production().current().version()),
-                  0);
+                  0,
+                  null);
           draft.put(branch);
           draft.put(
               new Task(caller.taskId(), branch, caller.name(), new Task.Create(request.paused())));
@@ -93,11 +94,21 @@ final class BranchCommands {
   }
 
   Operation pause(Caller caller, String name) {
-    return queue(caller, "branch.pause", name, new Task.Pause(), (_, _) -> {});
+    return queue(
+        caller,
+        "branch.pause",
+        name,
+        new Task.Pause(),
+        (_, branch) -> Guards.requireSteward(caller, branch, "pause"));
   }
 
   Operation resume(Caller caller, String name) {
-    return queue(caller, "branch.resume", name, new Task.Resume(), (_, _) -> {});
+    return queue(
+        caller,
+        "branch.resume",
+        name,
+        new Task.Resume(),
+        (_, branch) -> Guards.requireSteward(caller, branch, "resume"));
   }
 
   Operation reset(Caller caller, String name) {
@@ -110,7 +121,15 @@ final class BranchCommands {
   }
 
   Operation rebase(Caller caller, String name) {
-    return queue(caller, "branch.rebase", name, new Task.Rebase(), Guards::requireNoMergeUnderWay);
+    return queue(
+        caller,
+        "branch.rebase",
+        name,
+        new Task.Rebase(),
+        (state, branch) -> {
+          Guards.requireSteward(caller, branch, "rebase");
+          Guards.requireNoMergeUnderWay(state, branch);
+        });
   }
 
   /** Reports once the operation has ended, or after a short wait. */

@@ -14,9 +14,11 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,20 +57,51 @@ final class BranchReports {
     return new BranchList(
         state.branches().values().stream()
             .filter(branch -> branch.phase() != Branch.Phase.DROPPING)
-            .map(branch -> entry(state, branch, reportsOn(branch, shards)))
+            .map(branch -> entry(state, branch, shards))
             .toList());
   }
 
-  private BranchList.Entry entry(CatalogState state, Branch branch, List<BranchReport> reports) {
+  private BranchList.Entry entry(CatalogState state, Branch branch, List<ShardReport> shards) {
+    List<BranchReport> reports = reportsOn(branch, shards);
+    BranchState fed = stateOf(state, branch, reports);
+    boolean complete = shards.size() == leader.branches().count();
     return new BranchList.Entry(
         branch.name(),
-        stateOf(state, branch, reports),
+        fed,
         branch.created().user(),
         branch.created().time().toString(),
         expiry(branch),
         state.latestMerge(branch.id()).map(Merge::state).orElse(null),
-        reports.stream().mapToLong(BranchReport::lagMillis).max().orElse(0),
-        reports.stream().mapToLong(BranchReport::misfitRows).sum());
+        complete ? reports.stream().mapToLong(BranchReport::lagMillis).max().orElse(0) : null,
+        complete ? reports.stream().mapToLong(BranchReport::misfitRows).sum() : null,
+        problem(state, branch, fed, shards));
+  }
+
+  private @Nullable String problem(
+      CatalogState state, Branch branch, BranchState fed, List<ShardReport> shards) {
+    int count = leader.branches().count();
+    if (shards.size() < count) {
+      return "no answer from %d of %d branch shards".formatted(count - shards.size(), count);
+    }
+    if (fed == BranchState.NEEDS_REBASE) {
+      String tables =
+          state.production().since(branch.definition().baseVersion()).tables().stream()
+              .<String>mapMulti((change, names) -> {
+                if (change instanceof TableChange.Altered altered && !altered.rows().isIdentity()) {
+                  names.accept(altered.before().name());
+                }
+              })
+              .collect(Collectors.joining(", "));
+      return "production has changed %s in a way that this branch cannot follow; run: anabranch branch rebase %s"
+          .formatted(tables.isEmpty() ? "its schema" : "the rows of " + tables, branch.name());
+    }
+    return fed == BranchState.PAUSED
+        ? null
+        : shards.stream()
+            .map(shard -> shard.mirror().problem())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   BranchStatus status(String name) {
@@ -78,15 +112,17 @@ final class BranchReports {
         IntStream.range(0, reports.size())
             .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard)))
             .toList();
+    BranchState fed = stateOf(state, branch, reportsOn(branch, reports));
     return new BranchStatus(
         name,
-        stateOf(state, branch, reportsOn(branch, reports)),
+        fed,
         shards.stream().mapToLong(BranchStatus.Shard::misfitRows).sum(),
         shards.stream().mapToLong(BranchStatus.Shard::ownRows).sum(),
         shards,
         branch.created().user(),
         expiry(branch),
-        reports.stream().mapToLong(ShardReport::diskBytes).sum());
+        reports.stream().mapToLong(ShardReport::diskBytes).sum(),
+        problem(state, branch, fed, reports));
   }
 
   private static BranchStatus.Shard shardStatus(Branch branch, int shard, ShardReport report) {
@@ -152,10 +188,8 @@ final class BranchReports {
     List<Misfit.Listing> listings =
         leader.branches().askAll(new BranchRequests.ListMisfits(branch.id(), LISTED_MISFITS));
     return new Misfits(
-        IntStream.range(0, listings.size())
-            .boxed()
-            .flatMap(shard ->
-                listings.get(shard).first().stream().map(misfit -> MisfitViews.of(shard, misfit)))
+        Failure.ShardMisfit.first(listings, Integer.MAX_VALUE).stream()
+            .map(Failure.ShardMisfit::view)
             .toList(),
         listings.stream().mapToLong(Misfit.Listing::count).sum());
   }

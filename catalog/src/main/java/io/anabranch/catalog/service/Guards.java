@@ -2,6 +2,7 @@ package io.anabranch.catalog.service;
 
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Role;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -51,6 +52,20 @@ final class Guards {
               + branch.name()
               + " is being merged; wait for the merge, or run: anabranch merge cancel "
               + branch.name());
+    }
+  }
+
+  /** Returns whether the caller may undo or carry on the work on a branch. */
+  static boolean isSteward(Caller caller, Branch branch) {
+    return caller.name().equals(branch.created().user()) || caller.user().may(Role.APPROVER);
+  }
+
+  static void requireSteward(Caller caller, Branch branch, String verb) {
+    if (!isSteward(caller, branch)) {
+      throw new ApiException(
+          Kind.FORBIDDEN,
+          "only %s, an approver or an administrator may %s branch %s"
+              .formatted(branch.created().user(), verb, branch.name()));
     }
   }
 

@@ -1,10 +1,11 @@
 package io.anabranch.catalog.service;
 
 import io.anabranch.api.ApiException;
-import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
+import io.anabranch.api.Waiver;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.Stopped;
@@ -14,30 +15,47 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Opens, approves, applies and cancels merges. Repeating any of these has no second effect. */
 final class MergeCommands {
   private final Leader leader;
   private final Term term;
+  private final Reviewer reviewer;
 
   MergeCommands(Leader leader) {
     this.leader = leader;
     this.term = leader.term();
+    this.reviewer = new Reviewer(leader);
   }
 
-  void request(Caller caller, String name) {
+  void request(Caller caller, String name, Messages.RequestMerge request) {
     CatalogState state = awaitAdoption(name);
     Branch branch = Guards.startedBranch(state, name);
-    if (state.latestMerge(branch.id()).filter(Merge::isUnderWay).isPresent()) {
+    Optional<Merge> open = state.latestMerge(branch.id()).filter(Merge::isOpen);
+    if (open.filter(merge -> merge.isUnderWay() || !isSteward(caller, branch, merge)).isPresent()) {
       return;
+    }
+    Set<Waiver> waived = EnumSet.noneOf(Waiver.class);
+    open.ifPresent(merge -> waived.addAll(merge.review().waived()));
+    if (request.withoutRows()) {
+      waived.add(Waiver.WITHOUT_ROWS);
+    }
+    if (request.repeat()) {
+      waived.add(Waiver.REPEAT);
     }
     Switch change = state.switches().get(branch.id());
     if (change != null && change.openAttempt() != 0) {
@@ -45,13 +63,11 @@ final class MergeCommands {
       throw new ApiException(Kind.UNAVAILABLE, "branch " + name + " is switching its schema");
     }
     try {
-      open(caller, branch, MergePlanner.plan(leader, state, branch).proposal(), null);
+      MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
+      Review review = reviewer.review(state, branch, plan.diff(), waived);
+      open(caller, branch, merge -> merge.with(plan.proposal()).with(review));
     } catch (Stopped refusal) {
-      open(
-          caller,
-          branch,
-          new Merge.Proposal(List.of(), List.of(), new MergeStatus.Estimate(List.of(), 0, 0, 0)),
-          refusal.failure());
+      open(caller, branch, merge -> merge.stopped(refusal.failure(), term.now()));
       throw refusal;
     }
   }
@@ -76,8 +92,7 @@ final class MergeCommands {
   }
 
   /** Opens a merge. One that is open already is of the same revision, and keeps its approval. */
-  private void open(
-      Caller caller, Branch planned, Merge.Proposal proposal, @Nullable Failure refusal) {
+  private void open(Caller caller, Branch planned, UnaryOperator<Merge> outcome) {
     term.update(draft -> {
       Branch branch = Guards.branch(draft.state(), planned.name());
       if (!branch.id().equals(planned.id()) || !branch.definition().equals(planned.definition())) {
@@ -100,12 +115,13 @@ final class MergeCommands {
                     branch.id(),
                     branch.name(),
                     branch.definition().revision(),
-                    proposal,
+                    Merge.Proposal.NONE,
                     new Merge.Signatures(new Act(caller.name(), draft.now()), null, null),
-                    Merge.Standing.REQUESTED);
+                    Merge.Standing.REQUESTED,
+                    null);
               });
       if (!merge.isUnderWay()) {
-        draft.put(refusal == null ? merge.with(proposal) : merge.stopped(refusal, draft.now()));
+        draft.put(outcome.apply(merge));
       }
     });
   }
@@ -118,7 +134,8 @@ final class MergeCommands {
         throw Guards.refused(
             "branch " + name + " has been edited since the diff that you saw; review it again");
       }
-      if (isAuthor(caller.name(), branch, merge) && !caller.user().may(Role.ADMINISTRATOR)) {
+      if (authors(branch, merge).contains(caller.name())
+          && !caller.user().may(Role.ADMINISTRATOR)) {
         throw new ApiException(
             Kind.FORBIDDEN,
             "you cannot approve this merge, since you created, edited or requested it");
@@ -130,19 +147,35 @@ final class MergeCommands {
     });
   }
 
-  private static boolean isAuthor(String user, Branch branch, Merge merge) {
-    return user.equals(merge.signatures().requested().user())
-        || user.equals(branch.created().user())
-        || branch.definition().editors().contains(user);
+  /** Returns who created, edited or requested a merge. */
+  static List<String> authors(Branch branch, Merge merge) {
+    Set<String> authors = new TreeSet<>(branch.definition().editors());
+    authors.add(merge.signatures().requested().user());
+    authors.add(branch.created().user());
+    return List.copyOf(authors);
+  }
+
+  /** A merge belongs to whoever requested it as much as to the branch's owner. */
+  private static boolean isSteward(Caller caller, Branch branch, Merge merge) {
+    return caller.name().equals(merge.signatures().requested().user())
+        || Guards.isSteward(caller, branch);
+  }
+
+  private static void requireSteward(Caller caller, Branch branch, Merge merge, String verb) {
+    if (!isSteward(caller, branch, merge)) {
+      Guards.requireSteward(caller, branch, verb + " the merge of");
+    }
   }
 
   void apply(Caller caller, String name, boolean postponeSwap) {
+    refreshReview(name);
     term.update(draft -> {
       Branch branch = Guards.branch(draft.state(), name);
       if (isMerged(draft.state(), branch)) {
         return;
       }
       Merge merge = openMerge(draft.state(), branch);
+      requireSteward(caller, branch, merge, "apply");
       if (merge.state() == State.REQUESTED) {
         throw Guards.refused(
             "the merge of "
@@ -151,7 +184,9 @@ final class MergeCommands {
                 + name);
       }
       if (merge.isUnderWay()) {
-        carryOn(draft, caller, merge, postponeSwap);
+        // To apply a ready merge without postponing it is to swap it.
+        boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;
+        carryOn(draft, caller, merge, postponeSwap, swaps ? "merge.swap" : "merge.apply");
         return;
       }
       if (draft.state().queue(branch.id()).stream()
@@ -172,6 +207,25 @@ final class MergeCommands {
     });
   }
 
+  /**
+   * Keeps the rows as they are when the merge is applied, since a tool may write its history late.
+   */
+  private void refreshReview(String name) {
+    CatalogState state = term.state();
+    Branch branch = Guards.branch(state, name);
+    state
+        .latestMerge(branch.id())
+        .filter(merge -> merge.state() == State.APPROVED)
+        .ifPresent(merge -> {
+          Merge refreshed = merge.with(reviewer.refresh(branch, merge.review()));
+          term.update(draft -> {
+            if (merge.equals(draft.state().merges().get(merge.id())) && !merge.equals(refreshed)) {
+              draft.put(refreshed);
+            }
+          });
+        });
+  }
+
   void swap(Caller caller, String name) {
     term.update(draft -> {
       Branch branch = Guards.branch(draft.state(), name);
@@ -179,26 +233,24 @@ final class MergeCommands {
         return;
       }
       Merge merge = openMerge(draft.state(), branch);
+      requireSteward(caller, branch, merge, "swap");
       if (!merge.isUnderWay()) {
         throw Guards.refused(
             "the merge of " + name + " has not been applied; run: anabranch merge apply " + name);
       }
-      carryOn(draft, caller, merge, false);
+      carryOn(draft, caller, merge, false, "merge.swap");
     });
   }
 
-  private static void carryOn(Draft draft, Caller caller, Merge merge, boolean postponeSwap) {
+  private static void carryOn(
+      Draft draft, Caller caller, Merge merge, boolean postponeSwap, String action) {
     if (merge.state() == State.SWAPPING) {
       if (postponeSwap) {
         throw Guards.refused("the merge of " + merge.branchName() + " is already swapping");
       }
     } else if (merge.isParked() || merge.standing().postponeSwap() != postponeSwap) {
       draft.put(merge.moved(merge.isParked() ? State.BUILDING : merge.state(), postponeSwap));
-      draft.audit(
-          caller.name(),
-          postponeSwap ? "merge.apply" : "merge.swap",
-          merge.branchName(),
-          postponeSwap ? "swap postponed" : "");
+      draft.audit(caller.name(), action, merge.branchName(), postponeSwap ? "swap postponed" : "");
     }
   }
 
@@ -212,6 +264,7 @@ final class MergeCommands {
       if (!merge.isOpen()) {
         return;
       }
+      requireSteward(caller, branch, merge, "cancel");
       Task task = draft.state().tasks().get(merge.taskId());
       draft.audit(caller.name(), "merge.cancel", name, "");
       if (task == null) {

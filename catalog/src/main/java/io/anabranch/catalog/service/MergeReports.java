@@ -4,6 +4,7 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
@@ -15,6 +16,7 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
@@ -27,7 +29,9 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.sql.print.SqlPrinter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,6 +91,21 @@ final class MergeReports {
     return view(term.state(), name);
   }
 
+  /** Reports on a merge, and until it is applied, on the branch's rows as they are now. */
+  MergeStatus review(String name) {
+    CatalogState state = term.state();
+    Merge merge = latest(state, name);
+    return view(
+        state,
+        isUnderReview(merge)
+            ? merge.with(new Reviewer(leader).refresh(state.branch(merge.branch()), merge.review()))
+            : merge);
+  }
+
+  private static boolean isUnderReview(Merge merge) {
+    return merge.isOpen() && !merge.isUnderWay();
+  }
+
   /** Reports once the merge has settled, or after a short wait. */
   MergeStatus follow(String name) {
     return view(
@@ -116,7 +135,12 @@ final class MergeReports {
   }
 
   private MergeStatus view(CatalogState state, String name) {
-    Merge merge = latest(state, name);
+    return view(state, latest(state, name));
+  }
+
+  private MergeStatus view(CatalogState state, Merge merge) {
+    Branch branch = state.branch(merge.branch());
+    Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
     ProgressBoard.Activity live = leader.board().of(merge.taskId());
     SwitchReport report =
         merge.isOpen() && !live.report().shards().isEmpty()
@@ -137,7 +161,7 @@ final class MergeReports {
         report.longestBlockMicros() / 1000.0,
         shards,
         merge.id(),
-        name,
+        branch.name(),
         isSettled(state, merge),
         merge.signatures().requested().user(),
         userOf(merge.signatures().approved()),
@@ -145,7 +169,23 @@ final class MergeReports {
         warnings(state, merge),
         merge.proposal().estimate(),
         waitingFor(state, merge),
-        failure == null ? null : failure.toProblem());
+        failure == null ? null : failure.toProblem(),
+        merge.revision(),
+        merge.standing().postponeSwap(),
+        branch.created().user(),
+        MergeCommands.authors(branch, merge),
+        rows.own(),
+        rows.own().stream()
+            .map(MergeStatus.OwnRows::table)
+            .filter(MigrationTables::isKnown)
+            .toList(),
+        isUnderReview(merge)
+            ? rows.misfits().stream().map(Failure.ShardMisfit::view).toList()
+            : List.of(),
+        isUnderReview(merge)
+            ? rows.misfitCount()
+            : shards.stream().mapToLong(MergeStatus.Shard::misfitRows).sum(),
+        leader.board().troubleOf(merge.isOpen() ? merge.taskId() : merge.adoptionId()));
   }
 
   private static boolean isSettled(CatalogState state, Merge merge) {
@@ -156,15 +196,27 @@ final class MergeReports {
   }
 
   private static List<String> warnings(CatalogState state, Merge merge) {
-    Task.Result adoption = state.results().get(merge.adoptionId());
-    if (adoption == null || adoption.failure() == null) {
-      return merge.proposal().warnings();
+    List<String> warnings = new ArrayList<>(merge.proposal().warnings());
+    warnings.addAll(merge.review().repeats());
+    Review.Rows rows = merge.review().rows();
+    if (rows == null) {
+      warnings.add("The branch cluster did not answer, so the branch's rows were not looked at.");
+    } else {
+      warnings.addAll(rows.backfills());
+      if (rows.misfitCount() > 0 && isUnderReview(merge)) {
+        warnings.add(
+            "Production holds misfits (%d). The merge will block until they are fixed or deleted."
+                .formatted(rows.misfitCount()));
+      }
     }
-    String warning =
-        "production is merged, but the branch could not take its schema ("
-            + adoption.failure().message()
-            + "); fix or reset the branch's rows, then rebase it";
-    return Stream.concat(merge.proposal().warnings().stream(), Stream.of(warning)).toList();
+    Task.Result adoption = state.results().get(merge.adoptionId());
+    if (adoption != null && adoption.failure() != null) {
+      warnings.add(
+          "production is merged, but the branch could not take its schema ("
+              + adoption.failure().message()
+              + "); fix or reset the branch's rows, then rebase it");
+    }
+    return warnings;
   }
 
   private static List<String> waitingFor(CatalogState state, Merge merge) {

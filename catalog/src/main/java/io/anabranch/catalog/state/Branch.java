@@ -4,6 +4,7 @@ import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One branch.
  *
  * @param rowsPerSecond how fast its last large DDL rebuilt rows, or 0
+ * @param countedAge if it expires, how long leaders have seen it live; null until they have
  */
 public record Branch(
     DatabaseId id,
@@ -21,7 +23,8 @@ public record Branch(
     @Nullable Instant expires,
     Phase phase,
     Definition definition,
-    long rowsPerSecond) {
+    long rowsPerSecond,
+    @Nullable Duration countedAge) {
   /** What the catalog has last brought about. Only the shards know whether it needs a rebase. */
   public enum Phase {
     @WireTag(0x8a36cd)
@@ -71,14 +74,23 @@ public record Branch(
         expires,
         phase == Phase.DROPPING ? phase : next,
         definition,
-        rowsPerSecond);
+        rowsPerSecond,
+        countedAge);
   }
 
   public Branch with(Definition next) {
-    return new Branch(id, name, created, expires, phase, next, rowsPerSecond);
+    return new Branch(id, name, created, expires, phase, next, rowsPerSecond, countedAge);
   }
 
   public Branch withRate(long rate) {
-    return new Branch(id, name, created, expires, phase, definition, rate);
+    return new Branch(id, name, created, expires, phase, definition, rate, countedAge);
+  }
+
+  public Duration age() {
+    return countedAge == null ? Duration.ZERO : countedAge;
+  }
+
+  public Branch withAge(Duration age) {
+    return new Branch(id, name, created, expires, phase, definition, rowsPerSecond, age);
   }
 }

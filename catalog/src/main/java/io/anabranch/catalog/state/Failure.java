@@ -1,13 +1,17 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.api.Diff;
+import io.anabranch.api.Misfits;
 import io.anabranch.api.Problem;
+import io.anabranch.api.Waiver;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.protocol.Misfit;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +23,39 @@ public record Failure(
     @Nullable String detail,
     @Nullable String hint,
     List<Diff.Conflict> conflicts,
-    List<ShardMisfit> misfits) {
+    List<ShardMisfit> misfits,
+    @Nullable List<Waiver> waivers) {
   public static final Failure CANCELLED =
       new Failure(
           Problem.Kind.FAILED, SqlState.QUERY_CANCELED, "canceling statement due to user request");
 
   /** A misfit, and the shard that holds it. */
-  public record ShardMisfit(int shard, Misfit misfit) {}
+  public record ShardMisfit(int shard, Misfit misfit) {
+    /** Takes the first misfits of listings that are in shard order. */
+    public static List<ShardMisfit> first(List<Misfit.Listing> listings, int limit) {
+      return IntStream.range(0, listings.size())
+          .boxed()
+          .flatMap(shard ->
+              listings.get(shard).first().stream().map(misfit -> new ShardMisfit(shard, misfit)))
+          .limit(limit)
+          .toList();
+    }
+
+    public Misfits.Misfit view() {
+      return MisfitViews.of(shard, misfit);
+    }
+  }
+
+  public Failure(
+      Problem.Kind kind,
+      SqlState state,
+      String message,
+      @Nullable String detail,
+      @Nullable String hint,
+      List<Diff.Conflict> conflicts,
+      List<ShardMisfit> misfits) {
+    this(kind, state, message, detail, hint, conflicts, misfits, null);
+  }
 
   public Failure(Problem.Kind kind, SqlState state, String message) {
     this(kind, state, message, null, null, List.of(), List.of());
@@ -33,6 +63,19 @@ public record Failure(
 
   public static Failure refused(String message) {
     return new Failure(Problem.Kind.REFUSED, SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+  }
+
+  /** Refuses a merge request that would succeed with these waivers. */
+  public static Failure refusedUnless(Set<Waiver> waivers, String message) {
+    return new Failure(
+        Problem.Kind.REFUSED,
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        message,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        List.copyOf(waivers));
   }
 
   public static Failure of(SqlException error) {
@@ -54,9 +97,6 @@ public record Failure(
     String text =
         Stream.of(message, detail, hint).filter(Objects::nonNull).collect(Collectors.joining("\n"));
     return new Problem(
-        kind,
-        text,
-        conflicts,
-        misfits.stream().map(row -> MisfitViews.of(row.shard(), row.misfit())).toList());
+        kind, text, conflicts, misfits.stream().map(ShardMisfit::view).toList(), waivers);
   }
 }

@@ -22,10 +22,22 @@ public record Merge(
     long revision,
     Proposal proposal,
     Signatures signatures,
-    Standing standing) {
-  /** What reviewers are shown. */
+    Standing standing,
+    @Nullable Review reviewed) {
+  /**
+   * What the merge does to production.
+   *
+   * @param rewrites null in a merge that an older version planned
+   */
   public record Proposal(
-      List<Diff.Change> changes, List<String> warnings, MergeStatus.Estimate estimate) {}
+      List<Diff.Change> changes,
+      List<String> warnings,
+      MergeStatus.Estimate estimate,
+      @Nullable List<Rewrite> rewrites) {
+    public static final Proposal NONE =
+        new Proposal(
+            List.of(), List.of(), new MergeStatus.Estimate(List.of(), 0, 0, 0, null), List.of());
+  }
 
   /** Who moved the merge along. */
   public record Signatures(Act requested, @Nullable Act approved, @Nullable Act applied) {}
@@ -39,6 +51,10 @@ public record Merge(
       @Nullable Instant ended) {
     public static final Standing REQUESTED =
         new Standing(State.REQUESTED, false, SwitchReport.NONE, null, null);
+  }
+
+  public Review review() {
+    return reviewed == null ? Review.NONE : reviewed;
   }
 
   public State state() {
@@ -71,7 +87,11 @@ public record Merge(
   }
 
   public Merge with(Proposal next) {
-    return new Merge(id, branch, branchName, revision, next, signatures, standing);
+    return new Merge(id, branch, branchName, revision, next, signatures, standing, reviewed);
+  }
+
+  public Merge with(Review next) {
+    return new Merge(id, branch, branchName, revision, proposal, signatures, standing, next);
   }
 
   public Merge approved(Act act) {
@@ -108,10 +128,10 @@ public record Merge(
   }
 
   private Merge with(Signatures next) {
-    return new Merge(id, branch, branchName, revision, proposal, next, standing);
+    return new Merge(id, branch, branchName, revision, proposal, next, standing, reviewed);
   }
 
   private Merge with(Standing next) {
-    return new Merge(id, branch, branchName, revision, proposal, signatures, next);
+    return new Merge(id, branch, branchName, revision, proposal, signatures, next, reviewed);
   }
 }

@@ -21,7 +21,8 @@ final class Merge {
     this.generation = generation;
     this.commands = commands;
     this.history = history;
-    commands.insist("merge", "request", this.branch);
+    // Many cycles rewrite the epoch in the same way, on purpose.
+    commands.insist("merge", "request", this.branch, "--repeat");
     commands.insist("merge", "approve", this.branch);
   }
 

@@ -229,7 +229,7 @@ final class Developer {
   }
 
   private MergeStatus start() {
-    client.call(Endpoint.MERGE_REQUEST, CHANGED);
+    client.call(Endpoint.MERGE_REQUEST, CHANGED, Messages.RequestMerge.CHECKED);
     client.call(Endpoint.MERGE_APPROVE, CHANGED, new Messages.Approve(null));
     return apply();
   }

@@ -6,6 +6,7 @@ import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Messages;
 import io.anabranch.api.Misfits;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
@@ -87,7 +88,8 @@ final class Control {
         "merge",
         branch,
         () -> {
-          api.requestMerge(branch);
+          // Random edits and writes include backfills and repeated rewrites.
+          api.requestMerge(branch, new Messages.RequestMerge(true, true));
           api.approveMerge(branch, null);
           api.applyMerge(branch, false);
         });

@@ -1,0 +1,159 @@
+package io.anabranch.catalog.drive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import io.anabranch.api.Diff;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Rewrite;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Finds the migration that has run twice: a change that rewrites a column's values as an earlier
+ * merge did.
+ */
+public final class Rewrites {
+  /** An old column, and the value that takes its place under its id or its name. */
+  private record Found(Table table, Column old, ColumnId successor, Expr value) {}
+
+  private Rewrites() {}
+
+  /** Returns what to remember of a change, for later merges to be compared with. */
+  static List<Rewrite> of(SchemaChange change) {
+    return find(change).stream()
+        .map(found ->
+            new Rewrite(found.successor(), formula(found.value(), found.old(), new HashSet<>())))
+        .toList();
+  }
+
+  /** Describes each rewrite of a diff that an earlier merge made, alone or as a step of it. */
+  public static List<String> repeated(CatalogState state, MergeResult diff) {
+    List<String> repeats = new ArrayList<>();
+    for (Found found : find(diff.forProduction())) {
+      Set<Long> parts = new HashSet<>();
+      formula(found.value(), found.old(), parts);
+      state.merges().sequencedValues().reversed().stream()
+          .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+          .filter(merge -> made(merge, found, parts, diff))
+          .findFirst()
+          .ifPresent(merge ->
+              repeats.add(
+                  "Column %s.%s is rewritten as %s, which repeats what merge %d of branch %s did."
+                      .formatted(
+                          found.table().name(),
+                          found.old().name(),
+                          SqlPrinter.assigned(found.value(), found.table()),
+                          merge.id(),
+                          merge.branchName())));
+    }
+    return repeats;
+  }
+
+  private static boolean made(Merge earlier, Found found, Set<Long> parts, MergeResult diff) {
+    List<Rewrite> rewrites = earlier.proposal().rewrites();
+    if (rewrites != null) {
+      return rewrites.stream()
+          .anyMatch(rewrite ->
+              rewrite.column().equals(found.old().id()) && parts.contains(rewrite.formula()));
+    }
+    // Older versions kept only a merge's SQL.
+    String object = "column " + found.table().name() + "." + found.old().name();
+    return diff.changes().stream()
+        .filter(change -> change.object().equals(object) && change.sql().contains(" USING "))
+        .anyMatch(
+            change -> earlier.proposal().changes().contains(new Diff.Change(object, change.sql())));
+  }
+
+  private static List<Found> find(SchemaChange change) {
+    List<Found> found = new ArrayList<>();
+    for (TableChange table : change.tables()) {
+      if (table instanceof TableChange.Altered altered) {
+        Map<ColumnId, Expr> values = altered.rows().valuesById();
+        for (Column old : altered.before().columns()) {
+          altered
+              .after()
+              .findColumn(old.id())
+              .or(() -> altered.after().findColumn(old.name()))
+              .filter(next -> next.generated() == null)
+              .ifPresent(next -> {
+                Expr value = Objects.requireNonNull(values.get(next.id()));
+                boolean replaces =
+                    next.id().equals(old.id()) || Exprs.columns(value).contains(old.id());
+                if (replaces && !bare(value).equals(old.reference())) {
+                  found.add(new Found(altered.before(), old, next.id(), value));
+                }
+              });
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Hashes an expression, and adds the hashes of it and of all that is inside it to the parts. */
+  private static long formula(Expr value, Column self, Set<Long> parts) {
+    Expr expr = bare(value);
+    Hasher hasher = Hashing.sha256().newHasher().putString(label(expr, self), UTF_8);
+    Exprs.children(expr).forEach(child -> hasher.putLong(formula(child, self, parts)));
+    long hash = hasher.hash().asLong();
+    parts.add(hash);
+    return hash;
+  }
+
+  private static Expr bare(Expr expr) {
+    return switch (expr) {
+      case Expr.Cast cast -> bare(cast.operand());
+      case Expr.ExactCast cast -> bare(cast.operand());
+      case Expr.Pinned pinned -> bare(pinned.operand());
+      case Expr.Seeded seeded -> bare(seeded.operand());
+      default -> expr;
+    };
+  }
+
+  /** The labels end up in stored hashes, so they must not change. */
+  private static String label(Expr expr, Column self) {
+    return switch (expr) {
+      case Expr.ColumnRef ref ->
+          ref.column().equals(self.id()) ? "self" : "column " + ref.column().value();
+      case Expr.Constant constant -> "constant " + text(constant);
+      case Expr.Call call -> "call " + call.function();
+      case Expr.Compare compare -> compare.comparison().symbol();
+      case Expr.And _ -> "and";
+      case Expr.Or _ -> "or";
+      case Expr.Not _ -> "not";
+      case Expr.IsNull _ -> "is null";
+      case Expr.In _ -> "in";
+      case Expr.Case _ -> "case";
+      case Expr.Coalesce _ -> "coalesce";
+      default -> "other";
+    };
+  }
+
+  /** A number reads the same whichever type it was given to match its column. */
+  private static String text(Expr.Constant constant) {
+    return switch (Exprs.value(constant)) {
+      case null -> "null";
+      case Number number when Double.isFinite(number.doubleValue()) ->
+          new BigDecimal(number.toString()).stripTrailingZeros().toString();
+      default -> BaseEncoding.base16().encode(Objects.requireNonNull(constant.value()).array());
+    };
+  }
+}

@@ -1,0 +1,156 @@
+package io.anabranch.catalog.service;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Waiver;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.Rewrites;
+import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.drive.Stopped;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Review;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.OwnWriteRequests.Backfill;
+import io.anabranch.protocol.OwnWriteRequests.Summarize;
+import io.anabranch.protocol.OwnWriteRequests.Summary;
+import io.anabranch.protocol.ShardRequests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Looks for what a clean diff does not show: a backfill that a merge would leave behind, a
+ * migration that has run before, and the rows that would block the merge.
+ */
+final class Reviewer {
+  private static final int NAMED_MISFITS = 20;
+  private static final int NAMED_BACKFILLS = 20;
+
+  /** For what can be done without, when a shard is down. */
+  private static final Duration BRIEF = Duration.ofSeconds(1);
+
+  private final Leader leader;
+
+  Reviewer(Leader leader) {
+    this.leader = leader;
+  }
+
+  /** Returns the review, or throws {@link Stopped} with every cause that has not been waived. */
+  Review review(CatalogState state, Branch branch, MergeResult diff, Set<Waiver> waived) {
+    catchUp(branch);
+    var review = new Review(waived, Rewrites.repeated(state, diff), null);
+    review =
+        waived.contains(Waiver.WITHOUT_ROWS)
+            ? refresh(branch, review)
+            : review.with(rows(leader.branches(), branch));
+    Set<Waiver> needed = EnumSet.noneOf(Waiver.class);
+    List<String> lines = new ArrayList<>();
+    Review.Rows rows = review.rows();
+    if (rows != null && !rows.backfills().isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
+      needed.add(Waiver.WITHOUT_ROWS);
+      lines.add("branch " + branch.name() + " ran a backfill, and a merge carries no rows");
+      lines.addAll(rows.backfills());
+      lines.add(
+          "Put the USING in the UPDATE's place, and run the migration on a new branch; or discard"
+              + " the branch's rows with: anabranch branch reset "
+              + branch.name()
+              + "; or merge without those values: anabranch merge request "
+              + branch.name()
+              + " --without-rows");
+    }
+    if (!review.repeats().isEmpty() && !waived.contains(Waiver.REPEAT)) {
+      needed.add(Waiver.REPEAT);
+      lines.add("branch " + branch.name() + " seems to run a migration a second time");
+      lines.addAll(review.repeats());
+      lines.add(
+          "If a migration tool ran it again, production lacks its history: see anabranch"
+              + " record-migrations --help. To rewrite the values again: anabranch merge request "
+              + branch.name()
+              + " --repeat");
+    }
+    if (!needed.isEmpty()) {
+      throw new Stopped(Failure.refusedUnless(needed, String.join("\n", lines)));
+    }
+    return review;
+  }
+
+  /** Returns the review with the branch's rows as they are now, if its shards answer promptly. */
+  Review refresh(Branch branch, Review review) {
+    try {
+      return review.with(rows(leader.branches().withPatience(BRIEF), branch));
+    } catch (CallException _) {
+      return review;
+    }
+  }
+
+  /** Gives the feed a moment, so that a misfit written just before the request is found. */
+  private void catchUp(Branch branch) {
+    if (branch.phase() != Branch.Phase.LIVE) {
+      return;
+    }
+    try {
+      List<ShardRequests.Position> positions =
+          leader
+              .production()
+              .withPatience(BRIEF)
+              .askAll(new ShardRequests.ReadPosition(DatabaseId.PRODUCTION));
+      leader
+          .branches()
+          .withPatience(BRIEF)
+          .askEach(shard ->
+              new BranchRequests.Await(
+                  branch.id(), positions.get(shard).value(), Shards.POLL_MILLIS));
+    } catch (CallException _) {
+      // Misfits are only a warning, and the merge itself finds every one.
+    }
+  }
+
+  private static Review.Rows rows(Shards shards, Branch branch) {
+    List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
+    List<Misfit.Listing> misfits =
+        shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS));
+    Map<String, Long> own =
+        summaries.stream()
+            .flatMap(summary -> summary.rowsByTable().entrySet().stream())
+            .collect(groupingBy(Map.Entry::getKey, TreeMap::new, summingLong(Map.Entry::getValue)));
+    return new Review.Rows(
+        own.entrySet().stream()
+            .map(table -> new MergeStatus.OwnRows(table.getKey(), table.getValue()))
+            .toList(),
+        summaries.stream()
+            .flatMap(summary -> summary.backfills().stream())
+            .map(Reviewer::describe)
+            .distinct()
+            .limit(NAMED_BACKFILLS)
+            .toList(),
+        misfits.stream().mapToLong(Misfit.Listing::count).sum(),
+        Failure.ShardMisfit.first(misfits, NAMED_MISFITS));
+  }
+
+  private static String describe(Backfill backfill) {
+    return backfill.columns().stream()
+            .map(column -> backfill.table() + "." + column)
+            .collect(
+                Collectors.joining(
+                    ", ",
+                    "An UPDATE on the branch filled ",
+                    "; production will not get those values."))
+        + (backfill.asUsing() == null
+            ? " No USING gives the same fill, so run it on production after the merge, before its"
+                + " sources are dropped."
+            : " The same fill as a USING: " + backfill.asUsing() + ";");
+  }
+}

@@ -1,0 +1,36 @@
+package io.anabranch.catalog.state;
+
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Waiver;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an approver is told about a merge, besides its SQL.
+ *
+ * @param repeats a sentence for each rewrite that an earlier merge made too
+ * @param rows null if the branch cluster did not answer
+ */
+public record Review(Set<Waiver> waived, List<String> repeats, @Nullable Rows rows) {
+  /** Stands for the review of a merge that was refused, or requested by an older version. */
+  public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE);
+
+  /**
+   * What the branch's shards last said of its rows.
+   *
+   * @param backfills a sentence for each
+   * @param misfits the first of them
+   */
+  public record Rows(
+      List<MergeStatus.OwnRows> own,
+      List<String> backfills,
+      long misfitCount,
+      List<Failure.ShardMisfit> misfits) {
+    public static final Rows NONE = new Rows(List.of(), List.of(), 0, List.of());
+  }
+
+  public Review with(Rows newer) {
+    return new Review(waived, repeats, newer);
+  }
+}

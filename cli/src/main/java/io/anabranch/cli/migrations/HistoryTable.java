@@ -1,0 +1,211 @@
+package io.anabranch.cli.migrations;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Problem;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * The table in which a migration tool lists what it has run. Names and values are held as SQL text,
+ * quoted.
+ *
+ * @param columns those that are not generated
+ * @param serial the columns that production numbers by itself
+ */
+record HistoryTable(String name, List<String> columns, List<String> key, Set<String> serial) {
+  /** Far more than any tool's history. A larger table holds data, which a merge never carries. */
+  private static final int MOST_ROWS = 100_000;
+
+  /** Flyway numbers its rows itself, so two branches give their migrations the same rank. */
+  private static final String RANK = "\"installed_rank\"";
+
+  private static final String SCRIPT = "\"script\"";
+
+  private static final String ALEMBIC = "\"alembic_version\"";
+  private static final List<String> GOLANG_MIGRATE_LAYOUT = List.of("\"version\"", "\"dirty\"");
+
+  /** The columns of "migrations" in TypeORM, Laravel and db-migrate. */
+  private static final Set<Set<String>> GENERIC_LAYOUTS =
+      Set.of(
+          Set.of("id", "timestamp", "name"),
+          Set.of("id", "migration", "batch"),
+          Set.of("id", "name", "run_on"));
+
+  /** One row's values, by column. */
+  record Row(Map<String, String> values) {
+    String get(String column) {
+      return Objects.requireNonNull(values.get(column));
+    }
+
+    List<String> of(List<String> columns) {
+      return columns.stream().map(this::get).toList();
+    }
+
+    Row with(String column, String value) {
+      Map<String, String> changed = new HashMap<>(values);
+      changed.put(column, value);
+      return new Row(changed);
+    }
+  }
+
+  static HistoryTable describe(Connection production, String table) throws SQLException {
+
+    List<String> columns = new ArrayList<>();
+    Set<String> serial = new LinkedHashSet<>();
+    try (var query =
+        production.prepareStatement(
+            "SELECT column_name, is_identity = 'YES' OR column_default LIKE 'nextval(%'"
+                + " FROM information_schema.columns"
+                + " WHERE table_schema = 'public' AND table_name = ? AND is_generated = 'NEVER'"
+                + " ORDER BY ordinal_position")) {
+      query.setString(1, table);
+      try (ResultSet rows = query.executeQuery()) {
+        while (rows.next()) {
+          columns.add(query.enquoteIdentifier(rows.getString(1), true));
+          if (rows.getBoolean(2)) {
+            serial.add(columns.getLast());
+          }
+        }
+      }
+      List<String> key = new ArrayList<>();
+      try (ResultSet rows = production.getMetaData().getPrimaryKeys(null, "public", table)) {
+        while (rows.next()) {
+          key.add(query.enquoteIdentifier(rows.getString("COLUMN_NAME"), true));
+        }
+      }
+      return new HistoryTable(query.enquoteIdentifier(table, true), columns, key, serial);
+    }
+  }
+
+  /** Reads the rows in the order of their key, which is the order in which they were numbered. */
+  List<Row> read(Connection database) throws SQLException {
+
+    List<Row> found = new ArrayList<>();
+    try (Statement query = database.createStatement();
+        ResultSet rows =
+            query.executeQuery(
+                "SELECT %s FROM %s ORDER BY %s LIMIT %d"
+                    .formatted(
+                        String.join(", ", columns), name, String.join(", ", key), MOST_ROWS + 1))) {
+      while (rows.next()) {
+        Map<String, String> values = new HashMap<>();
+        for (int i = 0; i < columns.size(); i++) {
+          String text = rows.getString(i + 1);
+          values.put(columns.get(i), text == null ? "NULL" : query.enquoteLiteral(text));
+        }
+        found.add(new Row(values));
+      }
+    }
+    if (found.size() > MOST_ROWS) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "table "
+              + name
+              + " has over "
+              + MOST_ROWS
+              + " rows, too many for a history of migrations");
+    }
+    return found;
+  }
+
+  /** Several tools call their table "migrations", and so may an application. */
+  boolean mayHoldOtherData() {
+    return name.equalsIgnoreCase("\"migrations\"")
+        && !GENERIC_LAYOUTS.contains(
+            columns.stream().map(column -> column.replace("\"", "")).collect(toSet()));
+  }
+
+  /**
+   * Returns the statements that give production the branch's history. A row that production has
+   * under another number is there already, since production numbers what it is given afresh.
+   *
+   * @param seen the branch's rows, which include all of production's except where it wrote
+   */
+  List<String> statements(List<Row> production, List<Row> seen) {
+    List<Row> branch = current(production, seen);
+    boolean ranked = key.equals(List.of(RANK)) && columns.contains(SCRIPT);
+    List<String> content =
+        columns.stream()
+            .filter(column -> !serial.contains(column) && !(ranked && column.equals(RANK)))
+            .toList();
+    Set<List<String>> keysOnBranch = branch.stream().map(row -> row.of(key)).collect(toSet());
+    List<String> statements = new ArrayList<>();
+    Map<List<String>, Row> byKey = new HashMap<>();
+    for (Row row : production) {
+      if (keysOnBranch.contains(row.of(key))) {
+        byKey.put(row.of(key), row);
+      } else {
+        statements.add("DELETE FROM " + name + " WHERE " + equalities(row, key, " AND "));
+      }
+    }
+    Set<List<String>> recorded =
+        byKey.values().stream().map(row -> row.of(content)).collect(toSet());
+    long rank =
+        ranked && !production.isEmpty()
+            ? Long.parseLong(production.getLast().get(RANK).replace("'", ""))
+            : 0;
+    for (Row row : branch) {
+      if (!recorded.contains(row.of(content))) {
+        Row present = byKey.get(row.of(key));
+        if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
+          statements.add(update(present, row));
+        } else {
+          statements.add(insert(ranked ? row.with(RANK, "'" + ++rank + "'") : row));
+        }
+      }
+    }
+    return statements;
+  }
+
+  /**
+   * Two tools keep only the present version. If production has recorded another since, the branch
+   * shows that one beside its own.
+   */
+  private List<Row> current(List<Row> production, List<Row> seen) {
+    if (columns.equals(GOLANG_MIGRATE_LAYOUT) && !seen.isEmpty()) {
+      return List.of(seen.getLast());
+    }
+    if (name.equals(ALEMBIC)
+        && !production.isEmpty()
+        && seen.size() > production.size()
+        && seen.containsAll(production)) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "the branch's revision does not replace the one that production's alembic_version has now;"
+              + " if it is a second head, record it with: alembic stamp");
+    }
+    return seen;
+  }
+
+  /** A branch's serial values come from the far end of their type, and are left behind. */
+  private String insert(Row row) {
+    List<String> given = columns.stream().filter(column -> !serial.contains(column)).toList();
+    return "INSERT INTO %s (%s) VALUES (%s)"
+        .formatted(name, String.join(", ", given), String.join(", ", row.of(given)));
+  }
+
+  private String update(Row present, Row wanted) {
+    List<String> changed =
+        columns.stream().filter(column -> !present.get(column).equals(wanted.get(column))).toList();
+    return "UPDATE %s SET %s WHERE %s"
+        .formatted(name, equalities(wanted, changed, ", "), equalities(present, key, " AND "));
+  }
+
+  private static String equalities(Row row, List<String> columns, String separator) {
+    return columns.stream()
+        .map(column -> column + " = " + row.get(column))
+        .collect(joining(separator));
+  }
+}
