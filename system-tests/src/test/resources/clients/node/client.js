@@ -1,6 +1,35 @@
-// Uses node-postgres as an application would. It finds the database through the PG* variables.
+// Uses node-postgres and postgres.js as an application would. They find the database through the PG* variables.
 const assert = require("node:assert/strict");
 const { Client } = require("pg");
+const Cursor = require("pg-cursor");
+const postgres = require("postgres");
+
+// These send Flush, and no Sync until they have an answer.
+async function useCursors(client) {
+  await assert.rejects(client.query({ text: "SELECT * FROM missing WHERE id > $1", values: [0], rows: 2 }), { code: "42P01" });
+  await assert.rejects(client.query(new Cursor("SELECT * FROM missing")).read(1), { code: "42P01" });
+  const cursor = client.query(new Cursor("SELECT 6 / (3 - id) AS n FROM notes WHERE id = $1", [3]));
+  await assert.rejects(cursor.read(1), { code: "22012" });
+  const ids = client.query(new Cursor("SELECT id FROM notes WHERE id > $1 ORDER BY id", [0]));
+  assert.deepEqual(await ids.read(2), [{ id: 1 }, { id: 2 }]);
+  assert.deepEqual(await ids.read(2), [{ id: 3 }]);
+  await ids.close();
+}
+
+async function usePostgresJs() {
+  const sql = postgres({ max: 1 });
+  await assert.rejects(sql`SELECT * FROM missing WHERE id = ${1}`, { code: "42P01" });
+  await sql.begin(async (sql) => {
+    await assert.rejects(sql.savepoint((sql) => sql`INSERT INTO notes (id) VALUES (${1})`), { code: "23505" });
+    await sql`INSERT INTO notes ${sql({ id: 4, body: "kept" })}`;
+  });
+  const pages = [];
+  for await (const rows of sql`SELECT id FROM notes WHERE id > ${1} ORDER BY id`.cursor(2)) {
+    pages.push(rows.map((row) => row.id));
+  }
+  assert.deepEqual(pages, [[2, 3], [4]]);
+  await sql.end();
+}
 
 async function main() {
   const client = new Client();
@@ -23,7 +52,9 @@ async function main() {
   assert.deepEqual((await client.query(listed, [[3, 1, 9], ['"a\\', note.body]])).rows, [{ id: 1 }, { id: 3 }]);
   assert.deepEqual((await client.query(listed, [[], [note.body]])).rows, []);
   await assert.rejects(client.query(listed, ["1 2", []]), { code: "22P02" });
+  await useCursors(client);
   await client.end();
+  await usePostgresJs();
   console.log("done");
 }
 

@@ -13,5 +13,8 @@ SELECT to_regclass('public."Described"'), to_regclass('missing');
 SELECT 'public."Described"'::regclass::text, 'int4'::regtype::text, 'public'::regnamespace::varchar(3);
 SELECT pg_catalog.pg_class.relname FROM pg_catalog.pg_class WHERE pg_catalog.pg_class.relname = 'Described';
 SELECT typname, oid::regtype::text, typdelim FROM pg_type t WHERE t.oid = to_regtype('uuid') OR t.oid = to_regtype('hstore');
+-- What psql 17 and 18 add to \l and \d.
+SELECT array_length(conkey, 1), array_length(conkey, 2), array_upper(conkey, 2) FROM pg_constraint WHERE conname = 'Described_pkey';
+SELECT conname FROM pg_constraint WHERE conrelid IN (SELECT pg_catalog.pg_partition_ancestors('"Described"') UNION ALL VALUES ('"Described"'::pg_catalog.regclass)) ORDER BY conname;
 -- What asyncpg's pool sends when it takes a connection back.
 SELECT pg_advisory_unlock_all() \; CLOSE ALL \; UNLISTEN * \; RESET ALL;

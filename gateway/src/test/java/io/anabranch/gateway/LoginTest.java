@@ -34,18 +34,23 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ssl.NonValidatingFactory;
 
 /** Connects to a gateway that requires TLS, whose one shard is a fake and whose catalog is down. */
 class LoginTest {
   private static final AtomicReference<ShardRequests.Notice> NOTICE =
       new AtomicReference<>(ShardRequests.Notice.NONE);
   private static final String STORE_PASSWORD = "only a test";
+  private static final int CANCEL_REQUEST = 80877102;
+  private static final int TLS_REQUEST = 80877103;
+  private static final int TLS_ALERT = 21;
   private static Supplier<Gateway> starter;
   private Gateway gateway;
 
@@ -107,6 +112,44 @@ class LoginTest {
                 .executeQuery("SELECT current_user || current_setting('statement_timeout')")) {
       assertThat(result.next()).isTrue();
       assertThat(result.getString(1)).isEqualTo("ada5s");
+    }
+  }
+
+  @Test
+  void aLoginCanBeBoundToTheCertificate() throws SQLException {
+    for (String binding : List.of("require", "disable")) {
+      try (Connection connection =
+          connect("production?sslmode=require&channelBinding=" + binding, "ada", "secret")) {
+        assertThat(connection.isValid(10)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aClientThatMissedTheOfferOfBindingIsTurnedAway() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port())) {
+      Socket encrypted = encrypt(socket);
+      var output = new DataOutputStream(encrypted.getOutputStream());
+      String startup = "\0\3\0\0user\0ada\0\0";
+      output.writeInt(startup.length() + 4);
+      output.writeBytes(startup);
+      String first = "SCRAM-SHA-256\0\0\0\0\ty,,n=,r=x";
+      output.write('p');
+      output.writeInt(first.length() + 4);
+      output.writeBytes(first);
+      assertThat(new String(encrypted.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
+          .contains("SCRAM-SHA-256-PLUS", "channel binding negotiation error");
+    }
+  }
+
+  /** Java takes a bare end of the stream for a clean one, so this looks at the raw bytes. */
+  @Test
+  void anEncryptedCancelEndsWithAnAlert() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port())) {
+      encrypt(socket)
+          .getOutputStream()
+          .write(ByteBuffer.allocate(16).putInt(16).putInt(CANCEL_REQUEST).array());
+      assertThat(socket.getInputStream().read()).isEqualTo(TLS_ALERT);
     }
   }
 
@@ -187,6 +230,16 @@ class LoginTest {
   private Connection connect(String database, String user, String password) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + gateway.port() + "/" + database, user, password);
+  }
+
+  /** Uses TLS 1.2, which shows the type of each record. */
+  private static Socket encrypt(Socket socket) throws Exception {
+    socket.getOutputStream().write(ByteBuffer.allocate(8).putInt(8).putInt(TLS_REQUEST).array());
+    assertThat(socket.getInputStream().read()).isEqualTo('S');
+    var encrypted =
+        (SSLSocket) new NonValidatingFactory("").createSocket(socket, "localhost", 0, false);
+    encrypted.setEnabledProtocols(new String[] {"TLSv1.2"});
+    return encrypted;
   }
 
   private static void assertRefused(String state, String words, ThrowingCallable call) {

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.model.type.Texts;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reads COPY's text and CSV formats by PostgreSQL's rules. Fields are unescaped in place, since
@@ -32,15 +34,28 @@ final class LineReader extends RecordReader {
   private final byte[] nullMarker;
   private final BitSet forceNotNull;
   private final BitSet forceNull;
+  private final FileShape shape;
   private Ending ending = Ending.UNKNOWN;
   private int endingLength;
+  private long firstBlankLine;
+  private boolean dataAfterEndMarker;
 
   LineReader(
       Supplier<Optional<ByteBuffer>> chunks,
       MemoryBudget.Account memory,
       Copy.Options format,
       List<String> columns) {
-    super(chunks, memory);
+    this(chunks, memory, format, columns, new FileShape(format, columns));
+  }
+
+  private LineReader(
+      Supplier<Optional<ByteBuffer>> chunks,
+      MemoryBudget.Account memory,
+      Copy.Options format,
+      List<String> columns,
+      FileShape shape) {
+    super(() -> chunks.get().map(shape::observe), memory);
+    this.shape = shape;
     this.csv = format.format() == Copy.Format.CSV;
     this.delimiter = (byte) format.delimiter();
     this.quote = (byte) format.quote();
@@ -52,15 +67,24 @@ final class LineReader extends RecordReader {
 
   @Override
   boolean next() {
-    line++;
+    boolean first = line++ == 0;
     if (!available(1)) {
       return false;
     }
     int length = csv ? measureCsvLine() : measureTextLine();
     int start = position;
     position += length + endingLength;
+    // Values are checked as they are parsed. That misses a header, and comes too late to say that
+    // a whole file is in another encoding.
+    if (first) {
+      var _ = Texts.fromUtf8(buffer, start, length);
+    }
     if (length == 2 && buffer[start] == '\\' && buffer[start + 1] == '.') {
+      dataAfterEndMarker = available(1);
       return false;
+    }
+    if (firstBlankLine == 0 && isBlank(start, start + length)) {
+      firstBlankLine = line;
     }
     clearFields();
     int end = start + length;
@@ -68,6 +92,47 @@ final class LineReader extends RecordReader {
       start = 1 + (csv ? csvField(start, end) : textField(start, end));
     }
     return true;
+  }
+
+  @Override
+  SqlException explain(SqlException error, long failedLine) {
+    boolean blamesData =
+        error.state().code().startsWith("22") || error.state() == SqlState.NOT_NULL_VIOLATION;
+    if (!blamesData || error.hint() != null) {
+      return error;
+    }
+    Optional<String> blank =
+        Optional.of(
+                "Line %d is blank, and COPY reads every line as a row. Remove it."
+                    .formatted(failedLine))
+            .filter(_ -> failedLine == firstBlankLine);
+    return shape
+        .hint(error, failedLine)
+        .or(() -> blank)
+        .map(hint -> new SqlException(error.state(), error.getMessage(), error.detail(), hint))
+        .orElse(error);
+  }
+
+  @Override
+  List<SqlException> warnings() {
+    Optional<String> ignored =
+        Optional.of(
+                "Line %d is the end marker \\., and all that follows it was ignored. If it is a value, %s."
+                    .formatted(line, csv ? "quote it" : "double its backslash"))
+            .filter(_ -> dataAfterEndMarker);
+    return Stream.concat(shape.warning().stream(), ignored.stream())
+        .map(hint ->
+            new SqlException(
+                SqlState.WARNING, "COPY may not have read the data as it was meant", null, hint))
+        .toList();
+  }
+
+  private boolean isBlank(int start, int end) {
+    int next = start;
+    while (next < end && (buffer[next] == delimiter || buffer[next] == ' ')) {
+      next++;
+    }
+    return next == end;
   }
 
   private int measureTextLine() {

@@ -39,6 +39,16 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
   /** Reads the next record, or returns false at the end of the data. */
   abstract boolean next();
 
+  /** Returns an error at this line, with a hint of its cause if the data suggests one. */
+  SqlException explain(SqlException error, long failedLine) {
+    return error;
+  }
+
+  /** Returns, after the last record, the signs that the data was not read as its author meant. */
+  List<SqlException> warnings() {
+    return List.of();
+  }
+
   final int fieldCount() {
     return fieldCount;
   }

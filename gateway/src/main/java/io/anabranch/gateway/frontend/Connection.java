@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket, from the first packet to the last. */
@@ -38,6 +40,7 @@ final class Connection {
   private final int secret;
   private MessageReader input;
   private MessageWriter output;
+  private @Nullable SSLSocket encrypted;
   private volatile @Nullable Login login;
   private volatile @Nullable SqlException dismissal;
 
@@ -88,6 +91,10 @@ final class Connection {
     } finally {
       deadline.cancel(false);
       input.close();
+    }
+    if (encrypted != null) {
+      // This sends TLS's close_notify, without which libpq takes a cancel request to have failed.
+      encrypted.shutdownOutput();
     }
   }
 
@@ -146,19 +153,17 @@ final class Connection {
   /** Settles encryption, and returns the startup packet, unless the client only came to cancel. */
   private Optional<Startup> negotiate() throws IOException {
     SSLContext tls = listener.tls;
-    boolean encrypted = false;
     for (int requests = 0; requests < 3; requests++) {
       Message packet = input.startupPacket();
       int code = packet.int32();
       if (code == CANCEL_REQUEST) {
         listener.cancel(packet.int32(), packet.int32());
         return Optional.empty();
-      } else if (code == TLS_REQUEST && tls != null && !encrypted) {
+      } else if (code == TLS_REQUEST && tls != null && encrypted == null) {
         encrypt(tls);
-        encrypted = true;
       } else if (code == TLS_REQUEST || code == GSS_REQUEST) {
         output.answer('N');
-      } else if (tls != null && !encrypted) {
+      } else if (tls != null && encrypted == null) {
         throw new SqlException(
             SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
             "this gateway requires TLS",
@@ -176,7 +181,7 @@ final class Connection {
       throw Message.violation("received unencrypted data after SSL request");
     }
     output.answer('S');
-    Socket encrypted = tls.getSocketFactory().createSocket(socket, null, true);
+    encrypted = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
     input = new MessageReader(encrypted.getInputStream(), listener.messageRoom);
     output = new MessageWriter(encrypted.getOutputStream());
   }
@@ -198,7 +203,9 @@ final class Connection {
   private Session logIn(Startup startup) {
     listener.requireRoom();
     ScramVerifier verifier = listener.users.verifier(startup.user());
-    if (!Scram.authenticate(verifier, input, output)) {
+    Bytes channel =
+        encrypted == null ? null : ChannelBinding.of(encrypted.getSession()).orElse(null);
+    if (!Scram.authenticate(verifier, channel, input, output)) {
       throw new SqlException(
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"" + startup.user() + "\"",

@@ -349,13 +349,22 @@ public final class SystemFunctions {
                 .filter(Objects::nonNull)
                 .collect(Collectors.joining(call.text(1))));
     define(
+        "array_length",
+        INTEGER,
+        List.of(TEXT, BIGINT),
+        2,
+        call -> {
+          long length = ArrayText.parse(call.text(0)).elements().size();
+          return length == 0 || call.number(1) != 1 ? null : length;
+        });
+    define(
         "array_upper",
         INTEGER,
         List.of(TEXT, BIGINT),
         2,
         call -> {
           ArrayText array = ArrayText.parse(call.text(0));
-          return array.elements().isEmpty()
+          return array.elements().isEmpty() || call.number(1) != 1
               ? null
               : array.firstIndex() + array.elements().size() - 1L;
         });

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that return rows. */
@@ -30,6 +31,8 @@ final class SetFunctions {
           "unnest",
           "_pg_expandarray",
           "pg_get_keywords",
+          "pg_partition_ancestors",
+          "pg_available_extensions",
           "anabranch_positions",
           "anabranch_last_commit");
   private static final List<ResultColumn> POSITIONS =
@@ -77,6 +80,17 @@ final class SetFunctions {
               && call.arguments().getFirst() instanceof Term.Name ->
           elements(call, name, binder, (element, _) -> element);
       case "unnest" -> throw SqlException.unsupported("unnest, outside the system catalogs,");
+      // There are no partitions and no extensions.
+      case String function when function.equals("pg_partition_ancestors") && count == 1 -> {
+        var _ = binder.bind(call.arguments().getFirst());
+        yield new QueryPlan(List.of(new ResultColumn(name, Type.BIGINT)), _ -> RowSource.EMPTY);
+      }
+      case String function when function.equals("pg_available_extensions") && count == 0 ->
+          new QueryPlan(
+              Stream.of("name", "default_version", "comment")
+                  .map(column -> new ResultColumn(column, Type.TEXT))
+                  .toList(),
+              _ -> RowSource.EMPTY);
       case "pg_get_keywords" ->
           new QueryPlan(
               List.of(new ResultColumn("word", Type.TEXT)),

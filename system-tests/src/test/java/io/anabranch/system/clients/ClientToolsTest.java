@@ -144,6 +144,32 @@ class ClientToolsTest {
   }
 
   @Test
+  void jdbcFetchesAcrossErrorsInSavepoints() throws Exception {
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE fetched (k int PRIMARY KEY)",
+          "INSERT INTO fetched SELECT generate_series(1, 9)");
+      connection.setAutoCommit(false);
+      Statement reader = connection.createStatement();
+      reader.setFetchSize(2);
+      var rows = reader.executeQuery("SELECT k FROM fetched ORDER BY k");
+      while (rows.next()) {
+        var savepoint = connection.setSavepoint();
+        try {
+          Sql.execute(connection, "INSERT INTO fetched VALUES (" + 2 * rows.getInt(1) + ")");
+        } catch (SQLException e) {
+          assertThat(e.getSQLState()).isEqualTo("23505");
+          connection.rollback(savepoint);
+        }
+      }
+      connection.commit();
+      assertThat(Sql.query(connection, "SELECT k FROM fetched WHERE k > 9 ORDER BY k"))
+          .containsExactly("10", "12", "14", "16", "18");
+    }
+  }
+
+  @Test
   void jdbcReadsMetadata() throws Exception {
     try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
       Sql.execute(

@@ -1,5 +1,6 @@
 package io.anabranch.system.clients;
 
+import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.BufferedInputStream;
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 
@@ -25,6 +27,7 @@ import javax.net.SocketFactory;
 final class RawClient implements AutoCloseable {
   private static final ThreadLocal<Socket> OPENED = new ThreadLocal<>();
   private static final String END_MARKER = "end of the exchange";
+  private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
   /** Lets the test keep the driver's socket. */
   public static final class KeepingFactory extends SocketFactory {
@@ -65,6 +68,10 @@ final class RawClient implements AutoCloseable {
       return content.array();
     }
 
+    String firstString() {
+      return new String(body(), StandardCharsets.UTF_8).split("\0", 2)[0];
+    }
+
     /**
      * Builds a body of strings, Shorts, Integers, Characters and byte arrays, the last with their
      * length.
@@ -92,6 +99,7 @@ final class RawClient implements AutoCloseable {
   private final Connection connection;
   private final Socket socket;
   private final DataInputStream input;
+  private boolean skippingToSync;
 
   RawClient(URI database) throws SQLException, IOException {
     connection =
@@ -106,27 +114,18 @@ final class RawClient implements AutoCloseable {
   }
 
   /**
-   * Sends the messages, and returns the type of each answer, with the SQLSTATE of an error and the
-   * text of a row or a tag. The last is "closed" if the server hung up.
+   * Sends the messages, and returns the type and body of each answer, or for an error its SQLSTATE.
+   * The last is "closed" if the server hung up.
    */
   List<String> exchange(List<Request> requests) throws IOException {
-    var bytes = new ByteArrayOutputStream();
     List<Request> ending =
         List.of(
             Request.of('c'),
             Request.of('S'),
             Request.of('Q', "ROLLBACK; SELECT '" + END_MARKER + "'"));
-    for (Request request : Stream.concat(requests.stream(), ending.stream()).toList()) {
-      bytes.writeBytes(
-          ByteBuffer.allocate(5)
-              .put((byte) request.type())
-              .putInt(request.body().length + 4)
-              .array());
-      bytes.writeBytes(request.body());
-    }
     List<String> answers = new ArrayList<>();
     try {
-      socket.getOutputStream().write(bytes.toByteArray());
+      send(Stream.concat(requests.stream(), ending.stream()).toList());
       for (String answer = read(); !answer.contains(END_MARKER); answer = read()) {
         answers.add(answer);
       }
@@ -138,14 +137,84 @@ final class RawClient implements AutoCloseable {
     return answers;
   }
 
+  /**
+   * Sends the messages as a driver would: after each Flush, Sync or Query, it sends nothing more
+   * until it has every answer that is due. So an answer that the server holds back ends in a
+   * timeout. It closes the portal of a Bind or Query that failed: PostgreSQL keeps that one half
+   * made, and calls it empty.
+   */
+  List<String> converse(List<Request> requests) throws IOException {
+    List<String> answers = new ArrayList<>();
+    int sent = 0;
+    String halfMade = null;
+    for (int end = 1; end <= requests.size(); end++) {
+      boolean copyGoesOn = end < requests.size() && "dcf".indexOf(requests.get(end).type()) >= 0;
+      if ("HSQ".indexOf(requests.get(end - 1).type()) >= 0 && !copyGoesOn) {
+        send(requests.subList(sent, end));
+        for (; sent < end; sent++) {
+          Request request = requests.get(sent);
+          int known = answers.size();
+          readAnswers(request.type(), answers);
+          if ("BQ".indexOf(request.type()) >= 0
+              && answers.stream().skip(known).anyMatch(answer -> answer.startsWith("E"))) {
+            halfMade = request.type() == 'Q' ? "" : request.firstString();
+          }
+        }
+        if (halfMade != null && !skippingToSync) {
+          send(List.of(Request.of('C', 'P', halfMade), Request.of('H')));
+          readAnswers('C', answers);
+          halfMade = null;
+        }
+      }
+    }
+    return answers;
+  }
+
+  private void readAnswers(char request, List<String> answers) throws IOException {
+    skippingToSync &= request != 'S';
+    String lastAnswers =
+        switch (request) {
+          case 'P', 'B', 'C' -> "123E";
+          case 'D' -> "TnE";
+          case 'E' -> "CIsE";
+          case 'Q', 'S' -> "Z";
+          default -> "";
+        };
+    for (boolean due = !skippingToSync && !lastAnswers.isEmpty(); due; ) {
+      answers.add(read());
+      char type = answers.getLast().charAt(0);
+      due = lastAnswers.indexOf(type) < 0;
+      skippingToSync = type == 'E';
+    }
+  }
+
+  private void send(List<Request> requests) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    for (Request request : requests) {
+      bytes.write(request.type());
+      bytes.writeBytes(Ints.toByteArray(request.body().length + Integer.BYTES));
+      bytes.writeBytes(request.body());
+    }
+    socket.getOutputStream().write(bytes.toByteArray());
+  }
+
   private String read() throws IOException {
     char type = (char) input.readByte();
     String body = new String(input.readNBytes(input.readInt() - 4), StandardCharsets.ISO_8859_1);
     return switch (type) {
-      case 'E' -> "E " + body.split("\0C")[1].substring(0, 5);
-      case 'C', 'D', 'Z' -> type + " " + body.replaceAll("[\\x00-\\x1f]", "");
-      default -> String.valueOf(type);
+      case 'E', 'N' -> type + " " + body.split("\0C")[1].substring(0, 5);
+      // Each column's name is followed by its table's OID, which no two servers share.
+      case 'T' ->
+          "T " + printable(body.substring(2).replaceAll("(?s)([^\0]*)\0.{4}(.{14})", "$1$2"));
+      default -> (type + " " + printable(body)).strip();
     };
+  }
+
+  private static String printable(String body) {
+    return UNPRINTABLE
+        .matcher(body)
+        .replaceAll(
+            found -> found.group().equals("\0") ? "." : "<" + (int) found.group().charAt(0) + ">");
   }
 
   @Override
