@@ -61,7 +61,9 @@ final class TaggedCodecs {
       for (T choice : all) {
         WireTag tag = declaration.apply(choice).getAnnotation(WireTag.class);
         if (tag == null) {
-          throw unfit(choice + " has no tag", "if it ever had one, restore that; if it is new, add " + suggestion(choice));
+          throw unfit(
+              choice + " has no tag",
+              "if it ever had one, restore that; if it is new, add " + suggestion(choice));
         }
         if (tag.value() < 0 || tag.value() > MAX_TAG) {
           throw unfit(choice + " has a tag outside 0 to 0xffffff", "use " + suggestion(choice));

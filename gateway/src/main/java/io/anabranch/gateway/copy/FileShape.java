@@ -72,7 +72,9 @@ final class FileShape {
         if (fields(line, other).size() == columns.size()) {
           return Optional.of(
               "The fields seem to be separated by %s. Use the options (FORMAT csv, DELIMITER %s)."
-                  .formatted(other == '\t' ? "tabs" : "\"" + other + "\"", other == '\t' ? "E'\\t'" : "'" + other + "'"));
+                  .formatted(
+                      other == '\t' ? "tabs" : "\"" + other + "\"",
+                      other == '\t' ? "E'\\t'" : "'" + other + "'"));
         }
       }
     }
@@ -82,7 +84,9 @@ final class FileShape {
   private Optional<String> misreading(List<String> lines) {
     for (int number = 1; number <= lines.size(); number++) {
       List<String> names =
-          fields(lines.get(number - 1), options.delimiter()).stream().map(FileShape::plain).toList();
+          fields(lines.get(number - 1), options.delimiter()).stream()
+              .map(FileShape::plain)
+              .toList();
       // In a table of one column, a value may well equal the column's name.
       if (names.size() == columns.size()
           && Set.copyOf(names).equals(Set.copyOf(columns))
@@ -117,7 +121,9 @@ final class FileShape {
       return Optional.empty();
     }
     long filled =
-        fields(lines.getFirst(), options.delimiter()).stream().filter(field -> !field.isBlank()).count();
+        fields(lines.getFirst(), options.delimiter()).stream()
+            .filter(field -> !field.isBlank())
+            .count();
     return filled > 1
         ? Optional.empty()
         : Optional.of(

@@ -15,7 +15,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The server's side of SCRAM-SHA-256 (RFC 5802), with or without channel binding, as PostgreSQL carries it. */
+/**
+ * The server's side of SCRAM-SHA-256 (RFC 5802), with or without channel binding, as PostgreSQL
+ * carries it.
+ */
 final class Scram {
   private static final String MECHANISM = "SCRAM-SHA-256";
   private static final String BOUND_MECHANISM = MECHANISM + "-PLUS";
@@ -24,7 +27,8 @@ final class Scram {
   private static final int SASL_FINAL = 12;
   private static final int NONCE_BYTES = 18;
   private static final Pattern CLIENT_FIRST =
-      Pattern.compile("(?<header>(?<flag>[ny]|p=tls-server-end-point),,)(?<bare>n=[^,]*,r=(?<nonce>[\\p{Graph}&&[^,]]+)(,.*)?)");
+      Pattern.compile(
+          "(?<header>(?<flag>[ny]|p=tls-server-end-point),,)(?<bare>n=[^,]*,r=(?<nonce>[\\p{Graph}&&[^,]]+)(,.*)?)");
   private static final Pattern CLIENT_FINAL =
       Pattern.compile(
           "(?<unproved>c=(?<binding>[^,]*),r=(?<nonce>[^,]*)(,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=)");

@@ -21,6 +21,9 @@ final class Publisher {
       """;
   static final String CHANGE = "ALTER TABLE pages ALTER COLUMN edition TYPE bigint";
 
+  /** A simulated store never compacts, so each edition makes later reads slower. */
+  private static final int MOST_EDITIONS = 12;
+
   private static final int BOOKS = 4;
   private static final int PAGES = 16;
 
@@ -48,6 +51,9 @@ final class Publisher {
   }
 
   void publish(SqlConnection sql) {
+    if (editions == MOST_EDITIONS) {
+      return;
+    }
     int edition = ++editions;
     String update = "UPDATE pages SET edition = " + edition;
     List<String> statements =
