@@ -161,8 +161,17 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
-  public long swap(Batch batch, DatabaseId id, long epochMillis) {
-    machine().edit(batch, id, BranchDraft::swap);
+  public long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
+    machine()
+        .edit(
+            batch,
+            id,
+            branch -> {
+              branch.swap();
+              if (plan.resets()) {
+                branch.reset();
+              }
+            });
     return position(id);
   }
 

@@ -77,10 +77,7 @@ final class BranchService {
         BranchRequests.Resume.class,
         CATALOG,
         resume -> log(new MirrorCommand.Resume(resume.branch(), resume.step())));
-    handlers.serve(
-        BranchRequests.Reset.class,
-        CATALOG,
-        reset -> log(new MirrorCommand.Reset(reset.branch(), reset.step())));
+
     handlers.serve(
         BranchRequests.Drop.class, CATALOG, drop -> log(new MirrorCommand.Drop(drop.branch())));
     handlers.serveAsLeader(BranchRequests.Await.class, CATALOG, this::await);

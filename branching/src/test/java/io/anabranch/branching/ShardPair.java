@@ -119,7 +119,7 @@ final class ShardPair implements AutoCloseable {
   }
 
   void reset(DatabaseId id) {
-    ask(new BranchRequests.Reset(id, numbers.incrementAndGet()));
+    assertThat(change(id, SwitchPlan.reset(schema(id).version(), anchors.get(id)))).isEmpty();
   }
 
   void drop(DatabaseId id) {
@@ -267,8 +267,11 @@ final class ShardPair implements AutoCloseable {
   }
 
   private List<Misfit> change(DatabaseId id, SchemaChange change, SwitchPlan.Anchor anchor) {
+    return change(id, new SwitchPlan(schema(id).version(), change, anchor));
+  }
+
+  private List<Misfit> change(DatabaseId id, SwitchPlan plan) {
     LoneShard shard = shardOf(id);
-    SwitchPlan plan = new SwitchPlan(schema(id).version(), change, anchor);
     shard.step(batch -> shard.role.beginSwitch(batch, id, plan, 0));
     shard.awaitBuilt(id);
     List<Misfit> misfits =
@@ -277,11 +280,11 @@ final class ShardPair implements AutoCloseable {
       shard.step(batch -> shard.role.cancelSwitch(batch, id, 0));
       return misfits;
     }
-    shard.step(batch -> shard.role.swap(batch, id, 0));
-    if (anchor == null) {
-      history.add(change);
+    shard.step(batch -> shard.role.swap(batch, id, plan, 0));
+    if (plan.anchor() == null) {
+      history.add(plan.change());
     } else {
-      anchors.put(id, anchor);
+      anchors.put(id, plan.anchor());
     }
     return misfits;
   }

@@ -30,9 +30,6 @@ public final class BranchRequests {
   /** Feeds a paused branch again. */
   public record Resume(DatabaseId branch, long step) implements Request<Done> {}
 
-  /** Discards the branch's own rows. */
-  public record Reset(DatabaseId branch, long step) implements Request<Done> {}
-
   /** Removes the branch, and whatever only it used. */
   public record Drop(DatabaseId branch, long step) implements Request<Done> {}
 

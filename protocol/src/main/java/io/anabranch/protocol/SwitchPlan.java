@@ -10,14 +10,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param anchor for a branch, its whole definition after the switch; null for production
  * @param mustBeEmpty the tables in which any row stops the switch, if there are such
+ * @param discardsOwnRows true if the switch is a branch's reset
  */
 public record SwitchPlan(
     long fromVersion,
     SchemaChange change,
     @Nullable Anchor anchor,
-    @Nullable Set<TableId> mustBeEmpty) {
+    @Nullable Set<TableId> mustBeEmpty,
+    @Nullable Boolean discardsOwnRows) {
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null);
+    this(fromVersion, change, anchor, null, null);
+  }
+
+  /** Returns the switch that keeps a branch's schema and discards its own rows. */
+  public static SwitchPlan reset(long fromVersion, Anchor anchor) {
+    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true);
+  }
+
+  public boolean resets() {
+    return Boolean.TRUE.equals(discardsOwnRows);
   }
 
   public boolean requiresEmpty(TableId table) {

@@ -70,7 +70,9 @@ public sealed interface MirrorCommand {
   @WireTag(0x69065b)
   record Resume(DatabaseId branch, long step) implements MirrorCommand {}
 
-  /** Discards a branch's own rows. */
+  /**
+   * Discards a branch's own rows. Only logs of the released version hold it: a reset is a switch.
+   */
   @WireTag(0x0989ad)
   record Reset(DatabaseId branch, long step) implements MirrorCommand {}
 

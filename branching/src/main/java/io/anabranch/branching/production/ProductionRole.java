@@ -113,7 +113,7 @@ public final class ProductionRole implements ShardRole {
   }
 
   @Override
-  public long swap(Batch batch, DatabaseId id, long epochMillis) {
+  public long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
     return data().record(batch, new LogEvent.Swapped(), epochMillis);
   }
 

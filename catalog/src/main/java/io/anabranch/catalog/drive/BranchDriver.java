@@ -21,8 +21,8 @@ import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
- * Creates, pauses, resumes, resets and drops a branch. Each run takes a new step from the log, so
- * the shards ignore whatever an earlier run or leader still has in flight.
+ * Creates, pauses, resumes and drops a branch. Each run takes a new step from the log, so the
+ * shards ignore whatever an earlier run or leader still has in flight.
  */
 final class BranchDriver {
   private static final int QUIET_TRIES = 3;
@@ -173,12 +173,6 @@ final class BranchDriver {
     leader.checkCancelled(task);
     shards.askAll(new BranchRequests.Resume(id, nextStep()));
     finish(Branch.Phase.LIVE);
-  }
-
-  void reset() {
-    leader.checkCancelled(task);
-    shards.askAll(new BranchRequests.Reset(id, nextStep()));
-    term.update(draft -> draft.end(task.done()));
   }
 
   void drop() {

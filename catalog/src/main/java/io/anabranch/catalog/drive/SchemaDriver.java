@@ -38,7 +38,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans and runs the switches that fail on a misfit: DDL, rebase, and a merged branch's adoption.
+ * Plans and runs the switches that fail on a misfit: DDL, rebase, reset, and a merged branch's
+ * adoption.
  */
 final class SchemaDriver implements SwitchDriver.Owner {
   /** Below this, a build's time is mostly fixed cost and says little about a merge's. */
@@ -99,6 +100,15 @@ final class SchemaDriver implements SwitchDriver.Owner {
         throw new Stopped(Refusals.conflict(branch.name(), diff));
       }
       plan(diff.forBranch(), new SwitchPlan.Anchor(version, diff.forProduction()), null, List.of());
+    });
+  }
+
+  void reset() {
+    run(() -> {
+      Branch.Definition now = term.state().branch(database).definition();
+      plan(
+          SwitchPlan.reset(now.version(), new SwitchPlan.Anchor(now.baseVersion(), now.edits())),
+          List.of());
     });
   }
 
@@ -206,14 +216,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
       SwitchPlan.@Nullable Anchor anchor,
       @Nullable Set<TableId> mustBeEmpty,
       List<SqlNotice> notices) {
-    term.update(draft ->
-        draft.put(
-            new Switch(
-                draft.nextNumber(),
-                database,
-                new SwitchPlan(
-                    draft.state().schema(database).version(), change, anchor, mustBeEmpty),
-                notices)));
+    plan(
+        new SwitchPlan(term.state().schema(database).version(), change, anchor, mustBeEmpty, null),
+        notices);
+  }
+
+  private void plan(SwitchPlan plan, List<SqlNotice> notices) {
+    term.update(draft -> draft.put(new Switch(draft.nextNumber(), database, plan, notices)));
     plannedNanos = OptionalLong.of(leader.scheduler().nanos());
   }
 

@@ -39,7 +39,7 @@ public record Task(
 
   /** Discards the branch's own rows. */
   @WireTag(0xd342ce)
-  public record Reset() implements Command {}
+  public record Reset() implements SwitchCommand {}
 
   /** Removes the branch. */
   @WireTag(0xc5ccb0)

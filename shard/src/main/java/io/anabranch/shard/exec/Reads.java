@@ -60,7 +60,8 @@ public final class Reads {
       return null;
     }
     transaction.requireAlive();
-    return transactions.unsettled(transaction);
+    CompletableFuture<Void> reset = gates.resetUnderWay(statement.database());
+    return reset != null ? reset : transactions.unsettled(transaction);
   }
 
   /** Returns the newest committed rows. */

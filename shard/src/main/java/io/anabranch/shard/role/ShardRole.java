@@ -58,7 +58,7 @@ public interface ShardRole extends AutoCloseable {
   void cancelSwitch(Batch batch, DatabaseId id, long epochMillis);
 
   /** Makes the pending switch the schema and returns its position. Its trees are complete here. */
-  long swap(Batch batch, DatabaseId id, long epochMillis);
+  long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);
 
   /**
    * Returns the trees that must be complete or staged here before one of the role's commands

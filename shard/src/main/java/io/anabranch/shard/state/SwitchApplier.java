@@ -2,6 +2,7 @@ package io.anabranch.shard.state;
 
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
@@ -114,7 +115,7 @@ final class SwitchApplier {
             .put(batch, entry.getKey(), entry.getValue().after(swap.switchId(), translation));
       }
     }
-    long position = role.swap(batch, swap.database(), swap.epochMillis());
+    long position = role.swap(batch, swap.database(), plan, swap.epochMillis());
     return present.swapped(
         swap.longestBlockMicros(),
         new History(
@@ -122,10 +123,10 @@ final class SwitchApplier {
             swap.attempt(),
             position,
             plan,
-            rewrittenAfter(present.history(), plan)));
+            rewrittenAfter(present.history(), plan, swap.database())));
   }
 
-  private static Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan) {
+  private Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan, DatabaseId id) {
     var rewrittenAt = new HashMap<>(history.rewrittenAt());
     for (TableChange change : plan.change().tables()) {
       if (change instanceof TableChange.Dropped dropped) {
@@ -133,6 +134,13 @@ final class SwitchApplier {
       }
     }
     Rewrites.in(plan.change()).forEach(table -> rewrittenAt.put(table, plan.fromVersion() + 1));
+    if (plan.resets()) {
+      // Whatever a transaction has read may have come from a row that is gone.
+      Objects.requireNonNull(role.database(id))
+          .schema()
+          .tables()
+          .forEach(table -> rewrittenAt.put(table.id(), plan.fromVersion() + 1));
+    }
     return rewrittenAt;
   }
 

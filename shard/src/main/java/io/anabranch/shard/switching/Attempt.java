@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>While CHECKING, a write that does not fit ends the attempt, which has not voted yet. Once
  * ARMED, such a write asks for ABORT and waits for the decision, and so does the attempt itself if
  * it stays armed too long. While SWAPPING, commits wait for one log entry.
+ *
+ * <p>A reset lets nothing commit from its first stage on, so that every transaction is discarded on
+ * all its shards or on none.
  */
 final class Attempt {
   /**
@@ -60,6 +63,7 @@ final class Attempt {
   private final long switchId;
   private final long number;
   private final SchemaChange change;
+  private final boolean resets;
   private final FitCheck check;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private Stage stage = Stage.CHECKING;
@@ -79,11 +83,16 @@ final class Attempt {
     this.switchId = record.switchId();
     this.number = number;
     this.change = record.change();
+    this.resets = record.activePlan().resets();
     this.check = new FitCheck(term, transactions.locks(), database, record.activePlan());
   }
 
   boolean is(long id, long attempt) {
     return switchId == id && number == attempt;
+  }
+
+  boolean resets() {
+    return resets;
   }
 
   long switchId() {
@@ -102,6 +111,7 @@ final class Attempt {
   CompletableFuture<Void> arm(long rows, Supplier<CompletableFuture<Misfit.Listing>> misfits) {
     Failpoints.reach("switch.arming");
     return term.settled()
+        .thenCompose(_ -> resets ? preparedEnded() : CompletableFuture.completedFuture(null))
         .thenCompose(_ -> {
           if (stage == Stage.CHECKING && !(shadowsComplete() && preparedFit())) {
             end();
@@ -123,6 +133,19 @@ final class Attempt {
         });
   }
 
+  /** A reset cannot carry a prepared transaction over, since its other parts may be discarded. */
+  private CompletableFuture<Void> preparedEnded() {
+    return transactions
+        .preparedIn(database)
+        .acceptEither(
+            term.after(ARMED_LIMIT),
+            _ -> {
+              if (!prepared().isEmpty()) {
+                end();
+              }
+            });
+  }
+
   /** Takes over an attempt that an earlier leader armed. */
   void resume() {
     prepared().forEach(transaction -> check.reclaim(transaction, transaction.writes().changes()));
@@ -132,7 +155,11 @@ final class Attempt {
   /** Returns what a commit must wait for, or null if it may be logged in this task. */
   @Nullable CompletableFuture<Void> obstacle(
       ShardTransaction transaction, List<RowChange> changes) {
-    if (stage == Stage.SWAPPING) {
+    if (resets && !transaction.autocommit()) {
+      // It may be prepared on a shard that is waiting for it to end, so it cannot wait here.
+      throw Transactions.overtakenByReset();
+    }
+    if (resets || stage == Stage.SWAPPING) {
       return blockUntil(over);
     }
     long rows = check.touching(changes);

@@ -69,6 +69,12 @@ public final class Gates implements CommitGate {
     return attempt == null ? null : attempt.obstacle(transaction, changes);
   }
 
+  /** Returns the end of a reset that is about to discard whatever is written now, if one is. */
+  public @Nullable CompletableFuture<Void> resetUnderWay(DatabaseId database) {
+    Attempt attempt = attempts.get(database);
+    return attempt != null && attempt.resets() ? attempt.over() : null;
+  }
+
   /** Only a deposed leader can be shown a newer schema without being armed for it. */
   public CompletableFuture<Void> swapOnProof(DatabaseId database) {
     Attempt attempt = attempts.get(database);

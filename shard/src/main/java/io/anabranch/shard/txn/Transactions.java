@@ -100,6 +100,10 @@ public final class Transactions {
         "Run the transaction again.");
   }
 
+  public static SqlException overtakenByReset() {
+    return overtaken("The branch was reset.");
+  }
+
   public static SqlException overtaken(String detail) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
@@ -398,7 +402,10 @@ public final class Transactions {
     if (statement != null && statement.schemaVersion() < schema.version()) {
       statement.stop(new Reply.Stale(schema));
     }
-    if (transaction.translating() != null) {
+    SwitchPlan swap = term.state().switchOf(transaction.database()).history().plan();
+    if (swap != null && swap.resets() && transaction.holdsLocks()) {
+      doom(transaction, overtakenByReset());
+    } else if (transaction.translating() != null) {
       doom(
           transaction,
           overtaken("The schema changed twice while its writes were being translated."));

@@ -43,7 +43,7 @@ final class CountingRole implements ShardRole, Database {
   }
 
   @Override
-  public long swap(Batch batch, DatabaseId id, long epochMillis) {
+  public long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
     version++;
     return ++position;
   }
