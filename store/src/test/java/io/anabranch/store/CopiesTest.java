@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -154,7 +155,7 @@ class CopiesTest {
     assertThat(found).containsAll(tables(original));
   }
 
-  private static TreeSet<Integer> places(String file, int bytes) {
+  private static SortedSet<Integer> places(String file, int bytes) {
     var places = new TreeSet<Integer>();
     // Nothing reads the options, which are many times the size of the rest.
     int stride = file.startsWith("OPTIONS") ? 20_000 : STRIDE;
