@@ -122,7 +122,13 @@ class TimesMatchPostgresTest {
   void hoursAroundChanges() throws SQLException {
     List<String> times =
         Stream.of(
-                "2011-03-26", "2014-10-25", "2024-03-09", "2024-03-30", "2024-10-26", "2024-11-02")
+                "2005-10-29",
+                "2011-03-26",
+                "2014-10-25",
+                "2024-03-09",
+                "2024-03-30",
+                "2024-10-26",
+                "2024-11-02")
             .map(day -> LocalDateTime.parse(day + "T21:00"))
             .flatMap(first -> Stream.iterate(first, time -> time.plusMinutes(30)).limit(24))
             .map(LocalDateTime::toString)
@@ -132,6 +138,7 @@ class TimesMatchPostgresTest {
             "MSK",
             "CET",
             "MET",
+            "VOLT",
             "EST5EDT",
             "foo5bar",
             "foo5bar7",

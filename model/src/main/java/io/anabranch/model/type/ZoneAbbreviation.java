@@ -94,11 +94,31 @@ record ZoneAbbreviation(Zone zone, Zone region, Season season) {
 
   /** Loaded on first use, since it reads the JDK's rules. */
   private static final class Regional {
-    static final Map<String, ZoneAbbreviation> BY_NAME = read(REGIONAL, id -> of(id, Season.ANY));
+    static final Map<String, ZoneAbbreviation> BY_NAME = read(REGIONAL, Regional::following);
+
+    private static ZoneAbbreviation following(String id) {
+      Zone region = Zone.of(ZoneId.of(id));
+      return new ZoneAbbreviation(new ByReading(region), region, Season.ANY);
+    }
 
     static {
       Zone moscow = Zone.of(ZoneId.of("Europe/Moscow"));
       BY_NAME.put("msk", new ZoneAbbreviation(new MoscowStandard(moscow), moscow, Season.ANY));
+    }
+  }
+
+  /**
+   * PostgreSQL finds the offset from the region's clock, so a repeated hour takes the later one.
+   */
+  private record ByReading(Zone region) implements Zone {
+    @Override
+    public int offsetAt(long instant) {
+      return offsetOfReading(instant + region.offsetAt(instant));
+    }
+
+    @Override
+    public int offsetOfReading(long reading) {
+      return region.offsetOfReading(reading);
     }
   }
 
