@@ -34,7 +34,8 @@ class FileShapeTest {
   void linesAboveTheHeaderAreNamed() {
     assertThat(hint("CSV HEADER", "Customers\n\nID,First name,City\n" + ROW, 2))
         .contains("tail -n +3");
-    assertThat(hint("CSV HEADER", ("\n" + HEADER + ROW).replace("\n", "\r\n"), 2)).contains("tail -n +2");
+    assertThat(hint("CSV HEADER", ("\n" + HEADER + ROW).replace("\n", "\r\n"), 2))
+        .contains("tail -n +2");
     assertThat(hint("CSV HEADER", "Kunden,,\nNr,Vorname,Ort\n" + ROW, 2)).contains("a title");
   }
 
