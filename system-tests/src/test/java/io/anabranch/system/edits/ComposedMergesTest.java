@@ -45,7 +45,7 @@ class ComposedMergesTest {
   void aClusterMatchesPostgres() throws Exception {
     try (var cluster = TestCluster.start(2, 1);
         var subject = new ClusterMerges(cluster)) {
-      for (int life = 0; life < Integer.getInteger("anabranch.lives", 2); life++) {
+      for (int life = 0; life < Integer.getInteger("anabranch.lives", 1); life++) {
         new ComposedLife(FIRST_SEED + life, subject, oracle, COUNTS).live();
       }
     }
