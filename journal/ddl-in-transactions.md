@@ -31,8 +31,19 @@ table, and the client is told that the outcome is unknown.
 
 At first any error in the second step did that, even a change of one shard's leader or a statement timeout. Now the gateway repeats the
 inserts when it knows that they were lost, and ignores cancels once the DDL stands. That leaves the gateway's own death and a shard
-without a majority. Closing those needs the rows inside the switch's log entry, on production, in the change log and on branches,
-and is not built.
+without a majority.
+
+## Rows ride the switch
+
+A gateway killed during `BEGIN; CREATE TABLE ...; INSERT ...; COMMIT` left the table without its rows 13 times of 16, so that gap was no rarity.
+We had thought that closing it needed the rows inside the switch's own log entry. It does not: once the switch is built, the transaction prepares on its shards like any
+participant, and its decider is the switch. It commits where the shard swaps, and aborts if the switch ends in any other way. Preparing only after the build keeps a long
+rewrite from holding locks. The same lets a migration write its history table before and after its DDL.
+
+A large transaction puts off arming while it is prepared, so it would wait for itself. It is refused with `54000`.
+
+Direct DDL on production had a race of the same kind. It looked for rows and then swapped, and in 9 of 60 races an `INSERT` and a `DROP TABLE` were both acknowledged.
+Now any row in such a table is a misfit, which an armed shard already knows how to keep out.
 
 ## The history table
 

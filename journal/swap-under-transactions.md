@@ -46,3 +46,12 @@ fit", which costs the merge one attempt and the write one decision.
 The plan logged READY. A leader can find the same out with one log entry, at which every replica
 notes its digests, so a new leader just asks again. That leaves no logged state to go stale when a
 branch replaces a switch's trees. ARMED is logged, because it is a promise.
+
+## One rule for every write
+
+The gateway had a rule of its own for a `COPY` that met a swap: later rows went to the same columns, and new columns got their default. Across a merge that
+filled a new column from two dropped ones, `COPY 100000` was acknowledged and 62,854 rows had lost their values. A small `COPY` also skipped a `USING amount * 100`.
+
+Mending that rule would have kept two translators. Instead the gateway goes on sending rows in the schema in which the `COPY` began, and the shard takes them through the swaps
+since, exactly as it does an open transaction's earlier writes (`CrossedSwaps`). Looking for siblings found three more ways to write a stale value: a transaction that had only read before the swap, one that had read
+another table, and a swap that fills a column or exchanges two names. Those values are in the client's hands and cannot be translated, so the write fails with `40001`.
