@@ -21,15 +21,21 @@ const show = (id, children) => render(document.getElementById(id), children);
 let user = null;
 let commandError = null;
 let latestRefresh = 0;
+let acting = false;
 let timer;
 
 const may = (role) => !role || [role, "administrator"].some((held) => user?.roles.includes(held));
 
+/** Every button is disabled until the page shows what the command did. */
 async function act(command) {
+  if (acting) return;
+  acting = true;
+  document.querySelectorAll("#page button").forEach((button) => (button.disabled = true));
   commandError = await command().then(
     () => null,
     (problem) => problem.message,
   );
+  acting = false;
   await refresh();
 }
 
@@ -95,7 +101,8 @@ async function load(section, name) {
     if (section === "cluster") identified.catch(() => {});
     else await identified;
     sampleLatency().catch(() => {});
-    return { content: await SECTIONS[section].page({ may, act }, decodeURIComponent(name)) };
+    const context = { may, act, busy: () => acting };
+    return { content: await SECTIONS[section].page(context, decodeURIComponent(name)) };
   } catch (problem) {
     return { problem };
   }
@@ -124,6 +131,8 @@ async function refresh() {
     [commandError, problem?.message].filter(Boolean).map((text) => note("bad", text)),
   );
   if (!problem || ["not_found", "forbidden"].includes(problem.kind)) show("page", content);
+  // What is left standing is from before the problem, and must not pass for the present.
+  document.getElementById("page").classList.toggle("stale", Boolean(problem));
   timer = setTimeout(refresh, REFRESH_MS);
 }
 

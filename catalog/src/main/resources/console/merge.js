@@ -1,6 +1,6 @@
-// Shows a branch's merge, and the commands that its state and the user's roles allow.
+// Shows a branch's merge.
 
-import { post } from "./api.js";
+import { commands, hasEnded } from "./commands.js";
 import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
 import {
@@ -17,41 +17,13 @@ import {
   table,
 } from "./widgets.js";
 
-const ENDED = ["merged", "cancelled", "refused"];
-
-function buttons(name, merge, diff, { may, act }) {
-  const button = (label, verb, body, kind) =>
-    h(
-      "button",
-      { class: kind, onclick: () => act(() => post(["branches", name, "merge", verb], body)) },
-      label,
-    );
-  if (!merge || ENDED.includes(merge.state)) {
-    return (
-      may("developer") &&
-      diff.changes.length > 0 &&
-      button("Request merge", "request", {}, "primary")
-    );
-  }
-  const next = {
-    requested:
-      may("approver") && button("Approve", "approve", { revision: diff.revision }, "primary"),
-    approved: [
-      button("Apply", "apply", {}, "primary"),
-      button("Apply, postpone swap", "apply", { postpone_swap: true }),
-    ],
-    blocked: button("Apply again", "apply", {}, "primary"),
-    ready: button("Swap", "swap", {}, "primary"),
-  };
-  return [next[merge.state], button("Cancel merge", "cancel", {})];
-}
-
 function summary(merge) {
   const { estimate } = merge;
   return figures({
     "Requested by": merge.requested_by,
     "Approved by": merge.approved_by ?? "–",
     Rebuilds: estimate.rebuilt_tables.map((rebuild) => rebuild.table).join(", ") || "nothing",
+    Scans: estimate.scanned_tables?.join(", ") ?? "nothing",
     "Rows copied": `${count(merge.rows_copied)} of ${count(merge.rows_total)}`,
     "Disk needed": bytes(estimate.disk_bytes),
     "Expected time": millis(estimate.expected_seconds * 1000),
@@ -74,7 +46,7 @@ function shardProgress(merge) {
 }
 
 export function mergeCard(name, merge, diff, context) {
-  const actions = h("div", { class: "row push" }, buttons(name, merge, diff, context));
+  const actions = h("div", { class: "row push" }, commands(name, merge, diff, context));
   const title = h(
     "div",
     { class: "row" },
@@ -85,6 +57,17 @@ export function mergeCard(name, merge, diff, context) {
   const body = merge
     ? [
         merge.waiting_for.length > 0 && note("busy", `Waiting for ${merge.waiting_for.join(", ")}`),
+        hasEnded(merge) &&
+          diff.changes.length > 0 &&
+          note("warn", "That was the last merge. The changes below are not merged."),
+        merge.stalled && note("bad", merge.stalled),
+        merge.own_rows.map(({ table, rows }) =>
+          quiet(`${count(rows)} rows written to ${table} on the branch stay behind.`),
+        ),
+        merge.misfit_rows > 0 && [
+          note("warn", `${count(merge.misfit_rows)} rows of production would block it.`),
+          misfitTable(merge.misfits),
+        ],
         merge.problem && note("bad", merge.problem.message),
         merge.problem?.misfits.length > 0 && misfitTable(merge.problem.misfits),
         merge.warnings

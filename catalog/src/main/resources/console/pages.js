@@ -22,19 +22,20 @@ import {
   time,
 } from "./widgets.js";
 
+const known = (format, value) => (typeof value === "number" ? format(value) : "unknown");
 const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
 
 export async function branchesPage() {
   const { branches } = await get("branches");
   const columns = [
     ["Branch", (branch) => branchLink(branch.name)],
-    ["State", (branch) => badge(branch.state)],
+    ["State", (branch) => [badge(branch.state), branch.problem && quiet(branch.problem)]],
     ["Merge", (branch) => branch.merge && badge(branch.merge)],
     ["Owner", (branch) => branch.owner],
     ["Created", (branch) => time(branch.created_at)],
     ["Expires", (branch) => time(branch.expires_at)],
-    ["Lag", (branch) => millis(branch.lag_ms), "number"],
-    counted("Misfits", "misfit_rows"),
+    ["Lag", (branch) => known(millis, branch.lag_ms), "number"],
+    ["Misfits", (branch) => known(count, branch.misfit_rows), "number"],
   ];
   const empty = quiet(["There are none yet. Make one with ", code("anabranch branch create NAME")]);
   return card("Branches", branches.length > 0 ? table(columns, branches) : empty);
@@ -56,7 +57,8 @@ function feedCard(status) {
     Misfits: count(status.misfit_rows),
     "Own rows": count(status.own_rows),
   };
-  return card("Feed", figures(totals), scrolling(table(columns, status.shards)));
+  const problem = status.problem && note("warn", status.problem);
+  return card("Feed", problem, figures(totals), scrolling(table(columns, status.shards)));
 }
 
 export async function branchPage(context, name) {

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -76,8 +77,18 @@ final class Browser implements AutoCloseable {
     patiently()
         .untilAsserted(() ->
             driver
-                .findElement(By.xpath("//*[self::a or self::button][.='" + label + "']"))
+                .findElement(
+                    By.xpath("//*[self::a or self::button][not(@disabled)][.='" + label + "']"))
                 .click());
+  }
+
+  void pressEnterTwice(String label) {
+    patiently()
+        .untilAsserted(() ->
+            driver
+                .findElement(By.cssSelector("button[name='" + label + "']:enabled"))
+                .sendKeys(Keys.ENTER));
+    driver.switchTo().activeElement().sendKeys(Keys.ENTER);
   }
 
   void see(String selector, String text) {

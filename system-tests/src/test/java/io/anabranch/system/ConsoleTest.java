@@ -70,9 +70,11 @@ class ConsoleTest {
       browser.awaitAttribute(
           "#latency path", "d", line -> line.split("[ML]").length > PLOTTED_SECONDS);
       browser.click("Apply, postpone swap");
+      browser.click("Confirm");
       browser.see("#merge .badge", "ready");
       browser.screenshot("console");
       browser.click("Swap");
+      browser.click("Confirm");
       browser.see("#merge .badge", "merged");
     }
     assertThat(cluster.query(PRODUCTION, "SELECT tax_cents FROM charges WHERE id = 50"))
@@ -85,6 +87,41 @@ class ConsoleTest {
   }
 
   @Test
+  void noPressApprovesUnreadSqlOrSwapsUnasked() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE drafts (id int PRIMARY KEY, body text, spare int)");
+    cluster.ok("branch", "create", "careful");
+    cluster.execute("careful", "ALTER TABLE drafts ALTER body SET NOT NULL");
+    cluster.ok("merge", "request", "careful");
+    browser.click("careful");
+    browser.see("#merge", "Approve");
+
+    cluster.execute("careful", "ALTER TABLE drafts DROP spare");
+    cluster.ok("merge", "request", "careful");
+    browser.see("#merge", "edited since you opened it");
+    assertThat(browser.count("button[name=Approve]")).isZero();
+    browser.click("I have read the new SQL");
+    browser.click("Approve");
+
+    browser.pressEnterTwice("Apply");
+    browser.see("#merge .badge", "approved");
+    assertThat(browser.count("dialog[open]")).isZero();
+    assertThat(cluster.ok("merge", "status", "careful").get("state").asText())
+        .isEqualTo("approved");
+
+    cluster.execute(PRODUCTION, "INSERT INTO drafts VALUES (1, NULL, 7)");
+    browser.see("#merge", "would block it");
+    browser.click("Apply, postpone swap");
+    browser.click("Confirm");
+    browser.see("#merge .badge", "blocked");
+    cluster.execute(PRODUCTION, "UPDATE drafts SET body = 'text'");
+    browser.click("Apply again");
+    browser.click("Confirm");
+    browser.see("#merge .badge", "ready");
+    assertThat(cluster.query(PRODUCTION, "SELECT spare FROM drafts")).containsExactly("7");
+    cluster.ok("merge", "cancel", "careful");
+  }
+
+  @Test
   void conflictsAndMisfitsShowUsersTextAsText() throws Exception {
     cluster.execute(
         PRODUCTION, "CREATE TABLE notes (id bigint, tag text, body text, PRIMARY KEY (id, tag))");
@@ -94,6 +131,7 @@ class ConsoleTest {
     browser.click("markup");
     browser.click("Request merge");
     browser.click("Cancel merge");
+    browser.click("Confirm");
     browser.see("#merge .badge", "cancelled");
 
     cluster.execute(

@@ -80,7 +80,7 @@ class MergeRequestTest {
         .containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
 
     cluster.execute(
-        "tests", "UPDATE items SET tax = 4 WHERE id IN (SELECT id FROM items WHERE tax IS NULL)");
+        "tests", "UPDATE items SET tax = (SELECT max(price) FROM items) WHERE tax IS NULL");
     assertThat(refusal("tests").message()).contains("items.tax", "No USING");
     api.await(api.resetBranch("tests"), _ -> {});
     assertThat(api.requestMerge("tests").ownRows()).isEmpty();

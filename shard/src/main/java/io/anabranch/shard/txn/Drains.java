@@ -110,7 +110,7 @@ public final class Drains {
       term.schedule(
           gapWanted ? GAP : Duration.ZERO,
           () -> {
-            if (pause == ending) {
+            if (ending.equals(pause)) {
               pause = null;
             }
             ending.complete(null);

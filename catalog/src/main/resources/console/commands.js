@@ -1,0 +1,86 @@
+// The commands that a merge's state and the user's roles allow, and the questions that guard them.
+
+import { post } from "./api.js";
+import { h } from "./dom.js";
+import { note, quiet } from "./widgets.js";
+
+const ENDED = ["merged", "cancelled", "refused"];
+
+/** The revision of each branch that this tab has shown for review. */
+const reviewed = new Map();
+
+/** The safe answer has the focus, so that a second press of Enter changes nothing. */
+function confirmed(question) {
+  const answer = (value, label, attributes) => h("button", { value, ...attributes }, label);
+  const dialog = h(
+    "dialog",
+    { class: "card" },
+    h("p", {}, question),
+    h(
+      "form",
+      { method: "dialog", class: "row" },
+      answer("no", "Go back", { autofocus: "" }),
+      answer("yes", "Confirm", { class: "primary" }),
+    ),
+  );
+  document.body.append(dialog);
+  dialog.showModal();
+  return new Promise((resolve) => {
+    dialog.onclose = () => {
+      dialog.remove();
+      resolve(dialog.returnValue === "yes");
+    };
+  });
+}
+
+export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
+
+export function commands(name, merge, diff, { may, act, busy }) {
+  if (!reviewed.has(name)) reviewed.set(name, diff.revision);
+
+  // The label is an attribute too, so that the next command never inherits this one's focus.
+  const button = (label, onclick, kind) =>
+    h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
+  const send = (verb, body) => act(() => post(["branches", name, "merge", verb], body));
+  const ask = (question, verb, body) => async () => (await confirmed(question)) && send(verb, body);
+  const apply = (postpone) =>
+    ask(
+      postpone
+        ? `Build the merge of ${name} in production, and wait before the swap?`
+        : `Build the merge of ${name}, and change production's schema as soon as it is built?`,
+      "apply",
+      { postpone_swap: postpone },
+    );
+
+  function request() {
+    if (diff.changes.length === 0) return null;
+    if (!may("developer")) return quiet("A developer can request a merge.");
+    return button("Request merge", () => send("request", {}), "primary");
+  }
+
+  function approve() {
+    if (!may("approver")) return quiet("It waits for an approver.");
+    if (reviewed.get(name) === diff.revision) {
+      return button("Approve", () => send("approve", { revision: diff.revision }), "primary");
+    }
+    return [
+      note("warn", "The branch was edited since you opened it."),
+      button("I have read the new SQL", () => act(async () => reviewed.set(name, diff.revision))),
+    ];
+  }
+
+  if (hasEnded(merge)) return request();
+  const next = {
+    requested: approve(),
+    approved:
+      diff.conflicts.length > 0
+        ? quiet("It conflicts with production.")
+        : [button("Apply", apply(false), "primary"), button("Apply, postpone swap", apply(true))],
+    blocked: button("Apply again", apply(merge.postpone_swap), "primary"),
+    ready: button("Swap", ask(`Swap now? This changes production's schema.`, "swap", {}), "primary"),
+  };
+  return [
+    next[merge.state],
+    button("Cancel merge", ask(`Cancel the merge of ${name}?`, "cancel", {})),
+  ];
+}
