@@ -52,7 +52,7 @@ class TimesMatchPostgresTest {
               .split("\\|"));
   private static final List<String> TIMES =
       List.of(
-          ("17:32:01|2:30|01:30:00.5|173201|1732|173201.789|12:00 am|4:05pm|13:00 PM|24:00|24:00:01|23:59:60|23:59:59.9999999|10:60|32:01.5|10:|allballs|996060")
+          "17:32:01|2:30|01:30:00.5|173201|1732|173201.789|12:00 am|4:05pm|13:00 PM|24:00|24:00:01|23:59:60|23:59:59.9999999|10:60|32:01.5|10:|allballs|996060"
               .split("\\|"));
   private static final List<String> EXTRAS =
       List.of(

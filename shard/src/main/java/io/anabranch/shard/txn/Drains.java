@@ -105,17 +105,17 @@ public final class Drains {
     if (pause == null && (draining.isEmpty() ? gapWanted : id.equals(firstOfSpell))) {
       pause = new CompletableFuture<>();
     }
-    CompletableFuture<Void> ending = pause;
-    if (draining.isEmpty() && ending != null) {
-      term.schedule(
-          gapWanted ? GAP : Duration.ZERO,
-          () -> {
-            if (ending.equals(pause)) {
-              pause = null;
-            }
-            ending.complete(null);
-          });
+    if (draining.isEmpty() && pause != null) {
+      term.schedule(gapWanted ? GAP : Duration.ZERO, this::endPause);
       gapWanted = false;
+    }
+  }
+
+  private void endPause() {
+    CompletableFuture<Void> ending = pause;
+    pause = null;
+    if (ending != null) {
+      ending.complete(null);
     }
   }
 }
