@@ -101,6 +101,7 @@ class TransactionsMatchPostgresTest {
         "1 UPDATE t SET v = 11 WHERE v = 10; 1 UPDATE t SET id = 0 WHERE v = 20; 1 INSERT INTO t VALUES (1, 2, 9, 9); 2& DELETE FROM t WHERE k = 1; 1 COMMIT; 2&",
         "1 UPDATE t SET id = 7 WHERE v = 10; 2& SELECT id FROM t WHERE v < 50 ORDER BY v LIMIT 2 FOR UPDATE; 1 COMMIT; 2&",
         "1 UPDATE t SET k = k + 10; 2& UPDATE t SET v = v + 1; 1 COMMIT; 2&",
+        "1 UPDATE t SET v = 0; 1 INSERT INTO t SELECT n, 9, 9, 9 FROM generate_series(1, 8) n; 2& DELETE FROM t; 1 COMMIT; 2&",
         "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",
         "1 UPDATE t SET v = 0; 2& UPDATE t SET v = v + 1; 1 SELECT 1 / (v - v) FROM t; 2&");
   }

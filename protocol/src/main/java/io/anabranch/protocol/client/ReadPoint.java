@@ -115,6 +115,13 @@ public final class ReadPoint implements AutoCloseable {
     return same;
   }
 
+  /** Returns the stamp, and has all shards fence it now rather than each when its turn comes. */
+  long fenceEarly(DatabaseClient database, long schemaVersion) {
+    var fence = new Fence(database.id(), stamp, schemaVersion);
+    shards.forEach(shard -> cluster.router().call(shard, fence));
+    return stamp;
+  }
+
   @Override
   public void close() {
     if (!closed) {

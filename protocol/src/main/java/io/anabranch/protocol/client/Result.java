@@ -1,7 +1,7 @@
 package io.anabranch.protocol.client;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply.Page;
 import java.util.ArrayList;
@@ -54,10 +54,10 @@ public final class Result implements AutoCloseable {
   }
 
   /** Returns what a shard needs to lock rows that this query found there, even if they move. */
-  public Arguments.Begun foundOn(int shard) {
+  public Begun foundOn(int shard) {
     Cursor cursor =
         cursors.stream().filter(each -> each.shard() == shard).findFirst().orElseThrow();
-    return new Arguments.Begun(cursor.logIndex(), true);
+    return new Begun.ByQuery(cursor.logIndex());
   }
 
   /** Returns each shard's rows, in shard order. */

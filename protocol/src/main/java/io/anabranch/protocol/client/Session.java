@@ -233,15 +233,20 @@ public final class Session {
     if (point != null || shards.size() <= 1) {
       return openCursors(plan, shards, point, steps);
     }
+    try (ReadPoint own = readPoint(plan, shards)) {
+      return openCursors(plan, shards, own, steps);
+    }
+  }
+
+  /** Returns a point for one read of several shards. */
+  ReadPoint readPoint(Plan plan, Map<Integer, Arguments> shards) {
     IntFunction<ReadStamp> request =
         shard ->
             new ReadStamp(
                 database.id(),
                 plan.schemaVersion(),
                 statement(plan, Objects.requireNonNull(shards.get(shard))));
-    try (var own = ReadPoint.ofShards(cluster, shards.keySet(), shards.keySet(), request)) {
-      return openCursors(plan, shards, own, steps);
-    }
+    return ReadPoint.ofShards(cluster, shards.keySet(), shards.keySet(), request);
   }
 
   private static boolean isTooOld(RuntimeException failure) {

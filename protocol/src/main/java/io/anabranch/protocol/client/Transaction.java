@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
@@ -10,10 +11,12 @@ import io.anabranch.net.Request;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
 import io.anabranch.protocol.sql.StatementRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.CommitPair;
@@ -49,6 +52,8 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   /** Undoing only frees locks early, so the caller waits no longer. The router goes on trying. */
   private static final Duration UNDO_WAIT = Duration.ofSeconds(1);
+
+  private static final int TRIES_AT_ONE_INSTANT = 3;
 
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
   public interface Running {
@@ -129,20 +134,25 @@ public final class Transaction {
       throw new IllegalStateException("the transaction has ended");
     }
     session.cancellation().check();
-    int number = ++steps;
     if (!plan.operation().locks()) {
+      int number = ++steps;
       return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
     }
+    return shards.size() > 1 && !(plan.operation() instanceof Operation.Insert)
+        ? () -> findAndLock(plan, shards)
+        : lock(plan, shards, loads);
+  }
+
+  private Running lock(Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads) {
+    int number = ++steps;
     if (plan.operation().table() != null && !(plan.operation() instanceof Operation.Select)) {
       written.putIfAbsent(plan.operation().table(), number);
     }
     var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
-    withStart(plan, shards)
-        .forEach((shard, arguments) ->
-            requests.put(
-                shard,
-                new Execute(step(shard, number), session.statement(plan, arguments), origin)));
+    shards.forEach((shard, arguments) ->
+        requests.put(
+            shard, new Execute(step(shard, number), session.statement(plan, arguments), origin)));
     var calls = new HashMap<Integer, CompletableFuture<Answer>>();
     // Other statements go shard by shard, so that two of them lock in one order and cannot
     // deadlock.
@@ -314,18 +324,34 @@ public final class Transaction {
     }
   }
 
-  /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
-  private Map<Integer, Arguments> withStart(Plan plan, Map<Integer, Arguments> shards) {
-    if (shards.size() <= 1 || plan.operation() instanceof Operation.Insert) {
-      return shards;
+  /**
+   * Runs an update, a delete or a locking select on the rows that its shards had at one instant. If
+   * rows leave their shards faster than that can lock them, it takes each shard as it finds it.
+   */
+  private Result findAndLock(Plan plan, Map<Integer, Arguments> shards) {
+    for (int tries = 0; tries < TRIES_AT_ONE_INSTANT; tries++) {
+      try (ReadPoint point = session.readPoint(plan, shards)) {
+        var begun = new Begun.AtStamp(point.fenceEarly(session.database(), plan.schemaVersion()));
+        return lock(plan, Maps.transformValues(shards, arguments -> arguments.begun(begun)), null)
+            .await();
+      } catch (SqlException e) {
+        if (!StatementRequests.isRowMoved(e) && e.state() != SqlState.SNAPSHOT_TOO_OLD) {
+          throw e;
+        }
+      }
     }
+    return lock(plan, shardByShard(shards), null).await();
+  }
+
+  /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
+  private Map<Integer, Arguments> shardByShard(Map<Integer, Arguments> shards) {
     var started = new TreeMap<>(shards);
     var calls = new TreeMap<Integer, CompletableFuture<Seen>>();
     for (int shard : started.tailMap(started.firstKey(), false).keySet()) {
       calls.put(shard, cluster.router().call(shard, new ReadSeen()));
     }
     calls.forEach((shard, call) -> {
-      var begun = new Arguments.Begun(cluster.await(call).logIndex(), false);
+      var begun = new Begun.OnLowerShards(cluster.await(call).logIndex());
       started.computeIfPresent(shard, (_, arguments) -> arguments.begun(begun));
     });
     return started;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ranges ascending and disjoint; used when there are no keys
  * @param rows encoded rows to insert
  * @param limit the most rows that a select returns from this shard
+ * @param begun null unless a statement that locks rows has been elsewhere first
  */
 public record Arguments(
     Tuple parameters,
@@ -23,14 +24,6 @@ public record Arguments(
     long limit,
     @Nullable Begun begun) {
   public static final long NO_LIMIT = -1;
-
-  /**
-   * Says that a statement which locks rows began before it came to this shard.
-   *
-   * @param logIndex an index of this shard's log from before then
-   * @param foundKeys whether a query found its keys here; if not, it has passed the lower shards
-   */
-  public record Begun(long logIndex, boolean foundKeys) {}
 
   public Arguments begun(Begun earlier) {
     return new Arguments(parameters, environment, keys, ranges, rows, limit, earlier);

@@ -56,6 +56,7 @@ public final class Committer {
         !others.isEmpty(),
         changes -> {
           long startNanos = term.nanos();
+          long stamp = term.stamps().ofNextEntry();
           boolean staged = transaction.staging().writes() != null;
           CompletableFuture<Long> applied =
               term.propose(
@@ -73,7 +74,7 @@ public final class Committer {
               small && transaction.moves().isEmpty() ? passOnRows(transaction, changes) : List.of();
           return applied.thenApply(position -> {
             passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
-            transactions.committed(transaction);
+            transactions.committed(transaction, stamp);
             if (small) {
               pressure.record(term.nanos() - startNanos);
             }

@@ -91,7 +91,7 @@ public final class Participation {
                       id, request.commit(), term.epochMillis(), request.stamp()))
               .thenRun(() -> {
                 if (request.commit()) {
-                  transactions.committed(transaction);
+                  transactions.committed(transaction, request.stamp());
                 } else {
                   transactions.end(transaction);
                 }

@@ -4,9 +4,10 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Arguments.Begun;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.txn.MoveHistory;
+import io.anabranch.shard.txn.MoveHistory.Since;
 import io.anabranch.shard.txn.Moves.Departed;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class Candidates {
   private final boolean namesOneKey;
   private final long foundAtIndex;
 
-  /** Starts with the rows as they are at a log index. */
+  /** Starts with the rows of a view that was taken at a log index. */
   Candidates(
       MoveHistory history, DatabaseId database, TableId table, Arguments arguments, long index) {
     this.history = history;
@@ -36,14 +37,13 @@ final class Candidates {
 
   /** Returns the key that a candidate has now, or null if the statement must leave it alone. */
   @Nullable Bytes follow(Bytes key, Predicate<Bytes> exists) {
-    if (begun != null && begun.foundKeys()) {
-      return exists.test(key) ? key : followFoundEarlier(key, begun.logIndex());
-    }
-    // Under any other key the row would no longer meet the condition.
-    if (namesOneKey) {
-      return key;
-    }
-    return fateSince(foundAtIndex, key) instanceof MoveHistory.At(Bytes now) ? now : null;
+    return switch (begun) {
+      case Begun.AtStamp(long stamp) -> keyOnThisShard(new Since(foundAtIndex, stamp), key);
+      case Begun.ByQuery(long index) ->
+          exists.test(key) ? key : keyOnThisShard(Since.index(index), key);
+      case Begun.OnLowerShards _ -> keyUnlessGone(key);
+      case null -> keyUnlessGone(key);
+    };
   }
 
   /**
@@ -51,10 +51,10 @@ final class Candidates {
    * that went to a later shard will be found there.
    */
   void requireNoneMissed(int shard, Predicate<Departed> wanted) {
-    if (begun != null && !begun.foundKeys()) {
-      requireHistorySince(begun.logIndex());
+    if (begun instanceof Begun.OnLowerShards(long index)) {
+      requireHistorySince(index);
       if (history.anyDepartedSince(
-          begun.logIndex(),
+          index,
           database,
           table,
           departed -> departed.toShard() < shard && wanted.test(departed))) {
@@ -63,17 +63,26 @@ final class Candidates {
     }
   }
 
-  private @Nullable Bytes followFoundEarlier(Bytes key, long index) {
-    MoveHistory.Fate fate = fateSince(index, key);
+  private @Nullable Bytes keyUnlessGone(Bytes key) {
+    // Under any other key the row would no longer meet the condition.
+    if (namesOneKey) {
+      return key;
+    }
+    return fate(Since.index(foundAtIndex), key) instanceof MoveHistory.At(Bytes now) ? now : null;
+  }
+
+  /** No other shard will find a row that has left, since they all look at the same past. */
+  private @Nullable Bytes keyOnThisShard(Since since, Bytes key) {
+    MoveHistory.Fate fate = fate(since, key);
     if (fate == MoveHistory.Gone.DEPARTED) {
       throw StatementRequests.rowMoved();
     }
     return fate instanceof MoveHistory.At(Bytes now) ? now : null;
   }
 
-  private MoveHistory.Fate fateSince(long index, Bytes key) {
-    requireHistorySince(index);
-    return history.fateSince(index, database, table, key);
+  private MoveHistory.Fate fate(Since since, Bytes key) {
+    requireHistorySince(since.index());
+    return history.fate(since, database, table, key);
   }
 
   private void requireHistorySince(long index) {

@@ -1,6 +1,5 @@
 package io.anabranch.shard.exec;
 
-import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Operation;
@@ -15,17 +14,11 @@ import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
-import io.anabranch.shard.role.Database;
-import io.anabranch.shard.staging.StagedDatabase;
-import io.anabranch.shard.staging.StagedWrites;
-import io.anabranch.shard.state.Undecided;
-import io.anabranch.shard.state.Version;
 import io.anabranch.shard.switching.Gates;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -63,7 +56,7 @@ public final class PastQueries {
     return term.stamps()
         .fence(request.stamp())
         .thenApply(_ -> {
-          Schema schema = database(version(request.stamp()), request.database()).schema();
+          Schema schema = reads.past().database(request.database(), request.stamp()).schema();
           return new Fenced(schema.version() == request.schemaVersion() ? null : schema);
         });
   }
@@ -105,64 +98,28 @@ public final class PastQueries {
     if (obstacle != null) {
       return obstacle.thenCompose(_ -> run(query, at));
     }
-    Version version = version(at.stamp());
-    Database database = database(version, statement.database());
+    Schema then = reads.past().database(statement.database(), at.stamp()).schema();
     Schema present = term.database(statement.database()).schema();
     // A transaction's own writes are always in the present schema.
-    if (database.schema().version() > statement.schemaVersion()
+    if (then.version() > statement.schemaVersion()
         || (transaction != null && present.version() > statement.schemaVersion())) {
       return CompletableFuture.completedFuture(
-          new Queried(new Reply.Stale(present), at.stamp(), version.logIndex()));
+          new Queried(new Reply.Stale(present), at.stamp(), 0));
     }
-    if (database.schema().version() < statement.schemaVersion()) {
+    if (then.version() < statement.schemaVersion()) {
       throw StampRequests.tooOld(term.shard().shard());
     }
-    Compiler.OnTable compiled = queries.compile(statement, database.schema());
+    Compiler.OnTable compiled = queries.compile(statement, then);
     Operation.Source source = compiled.plan().source();
-    List<Undecided> met =
-        version.undecided().stream()
-            .filter(undecided ->
-                undecided.prepared().database().equals(statement.database())
-                    && undecided.mayMeet(source, statement.arguments()))
-            .toList();
-    var concluded =
-        CompletableFuture.allOf(
-            met.stream().map(Undecided::concluded).toArray(CompletableFuture<?>[]::new));
-    if (!concluded.isDone()) {
-      return term.onLoop(concluded).thenCompose(_ -> run(query, at));
+    CompletableFuture<Void> concluded = reads.past().obstacle(statement, source, at);
+    if (concluded != null) {
+      return concluded.thenCompose(_ -> run(query, at));
     }
-    List<RowChange> changes =
-        met.stream()
-            .filter(undecided -> undecided.isVisible(at))
-            .flatMap(undecided -> undecided.changes(source.table()).values().stream())
-            .toList();
-    for (Undecided undecided : met) {
-      StagedWrites staged = undecided.prepared().staged();
-      if (staged != null && undecided.isVisible(at)) {
-        database = new StagedDatabase(database, staged);
-      }
-    }
-    try (Snapshot store = version.open()) {
+    View view = reads.past().view(statement, source, at);
+    try (Snapshot store = view.snapshot().get()) {
       return queries
-          .firstPage(
-              query, compiled, transaction, new View(database, version::open, changes), store)
-          .thenApply(reply -> new Queried(reply, at.stamp(), version.logIndex()));
+          .firstPage(query, compiled, transaction, view, store)
+          .thenApply(reply -> new Queried(reply, at.stamp(), view.logIndex()));
     }
-  }
-
-  private Version version(long stamp) {
-    Version version = term.shard().versions().find(stamp);
-    if (version == null) {
-      throw StampRequests.tooOld(term.shard().shard());
-    }
-    return version;
-  }
-
-  private Database database(Version version, DatabaseId id) {
-    Database database = version.database(id);
-    if (database == null) {
-      throw Term.missingDatabase();
-    }
-    return database;
   }
 }

@@ -19,6 +19,7 @@ import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
+import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import java.util.Collections;
 import java.util.HashSet;
@@ -39,12 +40,14 @@ public final class Reads {
   private final Transactions transactions;
   private final Gates gates;
   private final ScanQueue scans;
+  private final PastViews past;
 
   public Reads(Term term, Transactions transactions, Gates gates, ScanQueue scans) {
     this.term = term;
     this.transactions = transactions;
     this.gates = gates;
     this.scans = scans;
+    this.past = new PastViews(term);
   }
 
   /**
@@ -66,7 +69,12 @@ public final class Reads {
 
   /** Returns the newest committed rows. */
   View present(DatabaseId database) {
-    return new View(term.database(database), term.shard().store()::snapshot, List.of());
+    Store store = term.shard().store();
+    return new View(term.database(database), store::snapshot, List.of(), store.appliedIndex());
+  }
+
+  PastViews past() {
+    return past;
   }
 
   BackgroundScan scan(

@@ -6,8 +6,10 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
@@ -152,28 +154,43 @@ final class RunningStatement implements ShardTransaction.Running {
       take(arguments.rows());
       return;
     }
-    after(
-        transactions.preparedWrites(statement, compiled.plan().source()),
-        _ -> {
-          candidates =
-              new Candidates(
-                  transactions.moveHistory(),
-                  statement.database(),
-                  table,
-                  arguments,
-                  term.shard().store().appliedIndex());
-          if (arguments.ranges().isEmpty()
-              && !(operation instanceof Operation.Select select && !select.order().isEmpty())) {
-            take(
-                compiled.plan().source().reverse()
-                    ? arguments.keys().reversed()
-                    : arguments.keys());
-          } else {
-            scan =
-                reads.scan(reads.present(statement.database()), statement, compiled, transaction);
-            take(List.of());
-          }
-        });
+    if (arguments.begun() instanceof Begun.AtStamp(long stamp)) {
+      after(term.stamps().fence(stamp), _ -> findInPast(compiled, new ReadAt(stamp, false)));
+    } else {
+      after(
+          transactions.preparedWrites(statement, compiled.plan().source()),
+          _ -> find(compiled, reads.present(statement.database())));
+    }
+  }
+
+  private void findInPast(Compiler.OnTable compiled, ReadAt at) {
+    Operation.Source source = compiled.plan().source();
+    CompletableFuture<Void> concluded = reads.past().obstacle(statement, source, at);
+    if (concluded == null) {
+      find(compiled, reads.past().view(statement, source, at));
+    } else {
+      after(concluded, _ -> findInPast(compiled, at));
+    }
+  }
+
+  private void find(Compiler.OnTable compiled, View view) {
+    Arguments arguments = statement.arguments();
+    Operation.Source source = compiled.plan().source();
+    candidates =
+        new Candidates(
+            transactions.moveHistory(),
+            statement.database(),
+            source.table(),
+            arguments,
+            view.logIndex());
+    boolean sorts =
+        compiled.plan().operation() instanceof Operation.Select select && !select.order().isEmpty();
+    if (arguments.ranges().isEmpty() && !sorts && !(arguments.begun() instanceof Begun.AtStamp)) {
+      take(source.reverse() ? arguments.keys().reversed() : arguments.keys());
+    } else {
+      scan = reads.scan(view, statement, compiled, transaction);
+      take(List.of());
+    }
   }
 
   private void take(List<Bytes> newItems) {

@@ -22,9 +22,14 @@ public final class Stamps {
     return shard.versions().lowestCurrentStamp(term.state().stamp(), shard.store().appliedIndex());
   }
 
+  /** Returns the stamp of a commit that is proposed now. */
+  public long ofNextEntry() {
+    return Math.max(proposed, term.state().stamp());
+  }
+
   /** Makes whatever is logged from now on have at least this stamp. */
   public void raiseTo(long stamp) {
-    if (stamp > Math.max(proposed, term.state().stamp())) {
+    if (stamp > ofNextEntry()) {
       proposed = stamp;
       latestRise = term.propose(new ShardCommand.Advance(stamp), true);
     }

@@ -40,9 +40,19 @@ public final class MoveHistory {
     DEPARTED
   }
 
+  /**
+   * When a row was found. A view at a stamp also shows what concluded after its log index with no
+   * higher a stamp.
+   */
+  public record Since(long index, long stamp) {
+    public static Since index(long index) {
+      return new Since(index, Long.MIN_VALUE);
+    }
+  }
+
   private record Table(DatabaseId database, TableId table) {}
 
-  private record Committed(long number, long index, DatabaseId database, Move move) {}
+  private record Committed(long number, long index, long stamp, DatabaseId database, Move move) {}
 
   private final Deque<Committed> inOrder = new ArrayDeque<>();
   private final ListMultimap<LockKey, Committed> byKey = LinkedListMultimap.create();
@@ -62,15 +72,15 @@ public final class MoveHistory {
         && (gaps.isEmpty() || index >= gaps.getOrDefault(new Table(database, table), 0L));
   }
 
-  /** Follows the row that had a key at a log index. */
-  public Fate fateSince(long index, DatabaseId database, TableId table, Bytes key) {
-    if (inOrder.isEmpty() || inOrder.getLast().index() <= index) {
+  /** Follows the row that had a key then. */
+  public Fate fate(Since since, DatabaseId database, TableId table, Bytes key) {
+    if (inOrder.isEmpty() || inOrder.getLast().index() <= since.index()) {
       return new At(key);
     }
     Bytes at = key;
     long followed = 0;
     while (true) {
-      Committed next = firstAfter(index, followed, LockKey.row(database, table, at));
+      Committed next = firstAfter(since, followed, LockKey.row(database, table, at));
       if (next == null) {
         return new At(at);
       }
@@ -104,9 +114,9 @@ public final class MoveHistory {
   }
 
   /** Adds the moves of a commit that became visible at the index. */
-  void add(long index, DatabaseId database, Moves moves) {
+  void add(long index, long stamp, DatabaseId database, Moves moves) {
     for (Move move : moves.listed()) {
-      var committed = new Committed(++numbers, index, database, move);
+      var committed = new Committed(++numbers, index, stamp, database, move);
       inOrder.add(committed);
       keysOf(committed).forEach(key -> byKey.put(key, committed));
       bytes += weight(move);
@@ -120,10 +130,12 @@ public final class MoveHistory {
     }
   }
 
-  private @Nullable Committed firstAfter(long index, long number, LockKey key) {
+  private @Nullable Committed firstAfter(Since since, long number, LockKey key) {
     Committed first = null;
     for (Committed each : byKey.get(key).reversed()) {
-      if (each.index() <= index || each.number() <= number) {
+      if (each.index() <= since.index()
+          || each.stamp() <= since.stamp()
+          || each.number() <= number) {
         break;
       }
       first = each;

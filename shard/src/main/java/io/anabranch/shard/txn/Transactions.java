@@ -274,7 +274,7 @@ public final class Transactions {
   }
 
   /** Ends a transaction in the task that applied its commit. */
-  public void committed(ShardTransaction transaction) {
+  public void committed(ShardTransaction transaction, long stamp) {
     Moves moves = transaction.moves();
     if (transaction.stage() != Stage.ENDED && !moves.isEmpty()) {
       if (moves.isInherited()) {
@@ -287,7 +287,7 @@ public final class Transactions {
           staged.tables().forEach(moves::addUnlisted);
         }
       }
-      moveHistory.add(term.shard().store().appliedIndex(), transaction.database(), moves);
+      moveHistory.add(term.shard().store().appliedIndex(), stamp, transaction.database(), moves);
     }
     end(transaction);
   }

@@ -8,6 +8,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.txn.MoveHistory.At;
 import io.anabranch.shard.txn.MoveHistory.Fate;
 import io.anabranch.shard.txn.MoveHistory.Gone;
+import io.anabranch.shard.txn.MoveHistory.Since;
 import io.anabranch.shard.txn.Moves.Departed;
 import io.anabranch.shard.txn.Moves.Move;
 import io.anabranch.shard.txn.Moves.Rekeyed;
@@ -21,6 +22,7 @@ class MoveHistoryTest {
   private static final TableId TABLE = new TableId(1);
   private static final TableId OTHER_TABLE = new TableId(2);
   private static final long START = 10;
+  private static final long STAMP = 5;
 
   private final MoveHistory history = new MoveHistory(START);
 
@@ -32,7 +34,18 @@ class MoveHistoryTest {
     assertThat(fate(10, "a")).isEqualTo(at("c"));
     assertThat(fate(11, "b")).isEqualTo(at("c"));
     assertThat(fate(11, "a")).isEqualTo(at("a"));
-    assertThat(history.fateSince(10, DATABASE, OTHER_TABLE, Bytes.utf8("a"))).isEqualTo(at("a"));
+    assertThat(history.fate(Since.index(10), DATABASE, OTHER_TABLE, Bytes.utf8("a")))
+        .isEqualTo(at("a"));
+  }
+
+  @Test
+  void aMoveThatAViewShowsIsNotFollowedAgain() {
+    commit(11, rekeyed("a", "b"));
+
+    assertThat(history.fate(new Since(10, STAMP), DATABASE, TABLE, Bytes.utf8("b")))
+        .isEqualTo(at("b"));
+    assertThat(history.fate(new Since(10, STAMP - 1), DATABASE, TABLE, Bytes.utf8("a")))
+        .isEqualTo(at("b"));
   }
 
   @Test
@@ -66,7 +79,7 @@ class MoveHistoryTest {
     moves.add(1, rekeyed("a", "b"));
     moves.add(2, rekeyed("b", "c"));
     moves.undoAfter(1);
-    history.add(11, DATABASE, moves);
+    history.add(11, 0, DATABASE, moves);
 
     assertThat(fate(10, "a")).isEqualTo(at("b"));
   }
@@ -105,11 +118,11 @@ class MoveHistoryTest {
   private void commit(long index, Move... made) {
     var moves = new Moves();
     List.of(made).forEach(move -> moves.add(1, move));
-    history.add(index, DATABASE, moves);
+    history.add(index, STAMP, DATABASE, moves);
   }
 
   private Fate fate(long index, String key) {
-    return history.fateSince(index, DATABASE, TABLE, Bytes.utf8(key));
+    return history.fate(Since.index(index), DATABASE, TABLE, Bytes.utf8(key));
   }
 
   private static Fate at(String key) {

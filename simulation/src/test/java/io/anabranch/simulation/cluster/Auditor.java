@@ -21,11 +21,13 @@ final class Auditor {
 
   void audit(SqlConnection sql) {
     try {
-      switch (world.random().nextInt(8)) {
+      switch (world.random().nextInt(10)) {
         case 0 -> repeatableRead(sql);
         case 1 -> subqueries(sql, "0");
         case 2 -> subqueries(sql, "(SELECT sum(balance) FROM accounts)");
         case 3 -> someEntries(sql);
+        case 4 -> inTwoParts(sql);
+        case 5 -> ledger.readInstant(sql, Ledger.allAccounts(), " FOR UPDATE");
         default -> ledger.readInstant(sql, Ledger.allAccounts());
       }
     } catch (SqlConnection.Failure e) {
@@ -39,6 +41,16 @@ final class Auditor {
   /** Leaves some shards out, which may be the only ones that know a commit's stamp. */
   private void someEntries(SqlConnection sql) {
     ledger.readInstant(sql, List.of(anyAccount(), anyAccount(), anyAccount()));
+  }
+
+  /** Reads one shard well before the others, whose stamps meanwhile stay behind. */
+  private void inTwoParts(SqlConnection sql) {
+    ledger.readInstant(
+        sql,
+        Ledger.allAccounts(),
+        (" AND account = %1$d UNION ALL SELECT 0, 0, 0 WHERE pg_sleep(0.4) IS NULL"
+                + " UNION ALL SELECT transfer, account, amount FROM entries WHERE account <> %1$d")
+            .formatted(anyAccount()));
   }
 
   private void subqueries(SqlConnection sql, String total) {

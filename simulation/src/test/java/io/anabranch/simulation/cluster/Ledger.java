@@ -128,9 +128,15 @@ final class Ledger {
   /** Reads the entries of some of production's accounts in one statement, beside the writers. */
   Map<Integer, Map<Integer, Integer>> readInstant(
       SqlConnection connection, List<Integer> accounts) {
+    return readInstant(connection, accounts, "");
+  }
+
+  /** The suffix is the rest of the statement, which must keep its rows as they are. */
+  Map<Integer, Map<Integer, Integer>> readInstant(
+      SqlConnection connection, List<Integer> accounts, String suffix) {
     long startedAt = world.nanos();
     String list = accounts.stream().map(String::valueOf).collect(Collectors.joining(", "));
-    var amounts = entries(PRODUCTION, connection, " WHERE account IN (" + list + ")");
+    var amounts = entries(PRODUCTION, connection, " WHERE account IN (" + list + ")" + suffix);
     var missedByConnection = new HashMap<Integer, Transfer>();
     for (Transfer transfer : transfers) {
       var wanted = Maps.filterKeys(transfer.amounts, accounts::contains);

@@ -75,6 +75,7 @@ class OneInstantTest {
     whileWriting(
         database,
         3,
+        WRITES,
         transfer,
         reader -> {
           for (String sum : sums) {
@@ -90,10 +91,31 @@ class OneInstantTest {
   }
 
   @Test
+  void aLargeCommitOnSeveralShardsShowsAllAtOnce() throws Throwable {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE bulk (id int PRIMARY KEY, round int); CREATE INDEX ON bulk (round)",
+        "INSERT INTO bulk SELECT n, 0 FROM generate_series(1, 24000) n");
+
+    whileWriting(
+        PRODUCTION,
+        1,
+        2,
+        () -> "UPDATE bulk SET round = round + 1",
+        reader ->
+            assertThat(
+                    query(
+                        reader,
+                        "SELECT count(*), max(round) - min(round) FROM bulk WHERE round >= 0"))
+                .containsExactly("24000|0"));
+  }
+
+  @Test
   void aRowWhoseKeyKeepsChangingIsCountedOnce() throws Throwable {
     whileWriting(
         PRODUCTION,
         1,
+        WRITES,
         () -> "UPDATE wanderer SET id = id + 1",
         reader -> assertThat(query(reader, "SELECT count(*) FROM wanderer")).containsExactly("1"));
   }
@@ -103,6 +125,7 @@ class OneInstantTest {
     whileWriting(
         PRODUCTION,
         1,
+        WRITES,
         () -> "UPDATE wanderer SET id = id + 1",
         updater -> {
           String update = "UPDATE wanderer SET tag = tag + 1 RETURNING tag";
@@ -229,7 +252,11 @@ class OneInstantTest {
   }
 
   private static void whileWriting(
-      String database, int writers, Supplier<String> writes, ThrowingConsumer<Connection> check)
+      String database,
+      int writers,
+      int atLeast,
+      Supplier<String> writes,
+      ThrowingConsumer<Connection> check)
       throws Throwable {
     var stopping = new AtomicBoolean();
     var written = new AtomicInteger();
@@ -248,7 +275,7 @@ class OneInstantTest {
             }));
       }
       try {
-        while (written.get() < WRITES && running.stream().noneMatch(Future::isDone)) {
+        while (written.get() < atLeast && running.stream().noneMatch(Future::isDone)) {
           check.accept(reader);
         }
       } finally {

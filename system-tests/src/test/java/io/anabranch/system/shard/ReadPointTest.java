@@ -36,6 +36,18 @@ class ReadPointTest extends ShardsTest {
   }
 
   @Test
+  void aShardThatIsReadLateShowsNoCommitWithoutItsConnectionsEarlierOne() {
+    Session other = sessionOn("other");
+    try (ReadPoint point = session.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
+      assertThat(scan(session, 0, point)).isEqualTo(AT_FIRST);
+      t.set(0, 1, "v", "11").count(other);
+      t.set(1, 1, "v", "11").count(other);
+
+      assertThat(scan(session, 1, point)).isEqualTo(AT_FIRST);
+    }
+  }
+
+  @Test
   void aSnapshotThatNoReplicaHasAnyMoreIsTooOld() {
     try (ReadPoint point = session.snapshot().point()) {
       t.set(0, 1, "v", "11").count(session);
