@@ -326,7 +326,8 @@ public final class Transaction {
 
   /**
    * Runs an update, a delete or a locking select on the rows that its shards had at one instant. If
-   * rows leave their shards faster than that can lock them, it takes each shard as it finds it.
+   * rows leave their shards faster than that can lock them, or the instant is not kept for as long
+   * as it runs, it takes each shard as it finds it.
    */
   private Result findAndLock(Plan plan, Map<Integer, Arguments> shards) {
     for (int tries = 0; tries < TRIES_AT_ONE_INSTANT; tries++) {
@@ -335,7 +336,7 @@ public final class Transaction {
         return lock(plan, Maps.transformValues(shards, arguments -> arguments.begun(begun)), null)
             .await();
       } catch (SqlException e) {
-        if (!StatementRequests.isRowMoved(e) && e.state() != SqlState.SNAPSHOT_TOO_OLD) {
+        if (!StatementRequests.isRowLeft(e) && e.state() != SqlState.SNAPSHOT_TOO_OLD) {
           throw e;
         }
       }

@@ -25,15 +25,28 @@ public final class StatementRequests {
   private static final String ROW_MOVED =
       "could not serialize access due to a concurrent change of a primary key";
 
+  private static final String ROW_LEFT =
+      "A row that the statement was about to lock went to another shard.";
+
   private StatementRequests() {}
 
-  /** Returns the error of a statement that has lost track of a row, and was undone. */
-  public static SqlException rowMoved() {
+  /** Returns the error of a statement that was undone because one of its rows left the shard. */
+  public static SqlException rowLeft() {
+    return rowMoved(ROW_LEFT);
+  }
+
+  /** Returns the error of a statement that was undone because its rows may have moved. */
+  public static SqlException movesForgotten() {
+    return rowMoved("The shard cannot tell which rows have moved since the statement began.");
+  }
+
+  private static SqlException rowMoved(String detail) {
     return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        ROW_MOVED,
-        "Another transaction moved a row that the statement was about to lock.",
-        "Run the transaction again.");
+        SqlState.SERIALIZATION_FAILURE, ROW_MOVED, detail, "Run the transaction again.");
+  }
+
+  public static boolean isRowLeft(SqlException error) {
+    return isRowMoved(error) && ROW_LEFT.equals(error.detail());
   }
 
   /** Returns whether only the statement need run again, and not its transaction. */

@@ -58,7 +58,7 @@ final class Candidates {
           database,
           table,
           departed -> departed.toShard() < shard && wanted.test(departed))) {
-        throw StatementRequests.rowMoved();
+        throw StatementRequests.rowLeft();
       }
     }
   }
@@ -75,7 +75,7 @@ final class Candidates {
   private @Nullable Bytes keyOnThisShard(Since since, Bytes key) {
     MoveHistory.Fate fate = fate(since, key);
     if (fate == MoveHistory.Gone.DEPARTED) {
-      throw StatementRequests.rowMoved();
+      throw StatementRequests.rowLeft();
     }
     return fate instanceof MoveHistory.At(Bytes now) ? now : null;
   }
@@ -87,7 +87,7 @@ final class Candidates {
 
   private void requireHistorySince(long index) {
     if (!history.isCompleteSince(index, database, table)) {
-      throw StatementRequests.rowMoved();
+      throw StatementRequests.movesForgotten();
     }
   }
 }
