@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
 import io.anabranch.branching.branch.BranchDraft;
+import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.branch.Quota;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
@@ -45,6 +46,7 @@ public final class BranchRole implements ShardRole {
   private final ProductionLink production;
   private final SeedCopier copier;
   private final Handlers handlers;
+  private final ClashWatch clashes;
   private @Nullable MirrorData data;
   private @Nullable Leadership leadership;
   private @Nullable Decoded next;
@@ -54,7 +56,8 @@ public final class BranchRole implements ShardRole {
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
     copier = new SeedCopier(shard, transport, topology.branch().get(shard.shard()));
     handlers = new Handlers(shard, transport);
-    new BranchService(host, copier, this::leadership).register(handlers);
+    clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
+    new BranchService(host, copier, clashes, this::leadership).register(handlers);
     new OwnWriteService(host).register(handlers);
   }
 
@@ -72,6 +75,10 @@ public final class BranchRole implements ShardRole {
     return leadership;
   }
 
+  private List<Branch> ledBranches() {
+    return leadership == null ? List.of() : data().branches().toList();
+  }
+
   private MirrorMachine machine() {
     return new MirrorMachine(data());
   }
@@ -85,7 +92,7 @@ public final class BranchRole implements ShardRole {
   @Override
   public @Nullable Database database(DatabaseId id) {
     Branch branch = data().branch(id);
-    return branch == null ? null : new BranchDatabase(branch, data().isWhole());
+    return branch == null ? null : new BranchDatabase(branch, data().isWhole(), clashes);
   }
 
   @Override
@@ -208,6 +215,7 @@ public final class BranchRole implements ShardRole {
     copier.follow(data().mirror().seed());
     if (leadership != null) {
       leadership.feeder().stateChanged();
+      clashes.stateChanged();
     }
     host.waiters().check();
   }
@@ -217,6 +225,7 @@ public final class BranchRole implements ShardRole {
     Feeder feeder = new Feeder(host, production, copier);
     leadership = new Leadership(feeder, new Verifier(host, production, feeder), new Quota());
     feeder.start();
+    clashes.stateChanged();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.anabranch.branching;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.Freshness;
 import io.anabranch.branching.feed.MirrorHost;
@@ -25,6 +26,7 @@ import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -39,11 +41,17 @@ final class BranchService {
   private static final int MAX_MISFITS_LISTED = 10_000;
   private final MirrorHost host;
   private final SeedCopier copier;
+  private final ClashWatch clashes;
   private final Supplier<BranchRole.Leadership> leadership;
 
-  BranchService(MirrorHost host, SeedCopier copier, Supplier<BranchRole.Leadership> leadership) {
+  BranchService(
+      MirrorHost host,
+      SeedCopier copier,
+      ClashWatch clashes,
+      Supplier<BranchRole.Leadership> leadership) {
     this.host = host;
     this.copier = copier;
+    this.clashes = clashes;
     this.leadership = leadership;
   }
 
@@ -218,14 +226,19 @@ final class BranchService {
             applied.position(),
             production,
             lagMillis,
-            TableMisfits.list(branch.misfits(store), 0).count(),
+            TableMisfits.list(
+                    branch.misfits(store, table -> clashes.known(branch, table, store)), 0)
+                .count(),
             branch.overlay().count(store));
   }
 
   private CompletableFuture<Misfit.Listing> misfits(BranchRequests.ListMisfits list) {
     Branch branch = host.data().started(list.branch());
     return offLoop(store ->
-        TableMisfits.list(branch.misfits(store), Math.min(list.limit(), MAX_MISFITS_LISTED)));
+        TableMisfits.list(
+            branch.misfits(
+                store, table -> list.forMerge() ? List.of() : clashes.search(branch, table, store)),
+            Math.min(list.limit(), MAX_MISFITS_LISTED)));
   }
 
   private long diskBytes(Set<TreeId> trees) {

@@ -196,6 +196,12 @@ final class ShardPair implements AutoCloseable {
         .toList();
   }
 
+  /** Returns whether queries on table t carry the warning of misfits. */
+  boolean warns(DatabaseId id) {
+    Table table = schema(id).table("t");
+    return branches.get(() -> branches.role.database(id).hasMisfits(table.id(), branches.store()));
+  }
+
   /** Cuts the mirror off while production writes and trims its whole log. */
   void outrunMirror(Runnable writes) {
     whileMirrorIsCutOff(() -> {

@@ -52,8 +52,18 @@ public final class BranchRequests {
   /** The names of branches. */
   public record Names(List<String> names) {}
 
-  /** Lists misfits. */
-  public record ListMisfits(DatabaseId branch, int limit) implements Request<Misfit.Listing> {}
+  /**
+   * Lists misfits.
+   *
+   * @param forMerge leaves out the rows whose only fault is a unique value that an own row has too,
+   *     since a merge carries no own rows
+   */
+  public record ListMisfits(DatabaseId branch, int limit, boolean forMerge)
+      implements Request<Misfit.Listing> {
+    public ListMisfits(DatabaseId branch, int limit) {
+      this(branch, limit, false);
+    }
+  }
 
   /**
    * Starts the verification with this id if it is new, and reports when it ends or after the wait.

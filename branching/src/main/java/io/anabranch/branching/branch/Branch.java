@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,12 +114,20 @@ public record Branch(
     return trees;
   }
 
-  public List<TableMisfits> misfits(StoreReader store) {
+  /** Returns null for a table that holds no rows of production. */
+  @Nullable Clashes clashes(Table table, StoreReader store) {
+    BaseTable base = base().tables().get(table.id());
+    return base == null ? null : new Clashes(this, table, base, store);
+  }
+
+  /** Returns each table's misfits, given its rows that share a unique value with an own row. */
+  public List<TableMisfits> misfits(
+      StoreReader store, Function<Table, List<TableMisfits.Found>> clashes) {
     List<TableMisfits> misfits = new ArrayList<>();
     for (Table table : schema().tables()) {
       BaseTable base = base().tables().get(table.id());
       if (base != null) {
-        misfits.add(base.misfits(table, baseTrees(store)));
+        misfits.add(base.misfits(table, baseTrees(store)).and(clashes.apply(table)));
       }
     }
     return misfits;

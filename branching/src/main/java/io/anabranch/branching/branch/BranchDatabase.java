@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchRequests;
@@ -18,7 +19,8 @@ import java.util.Set;
  *
  * @param mirrorIsWhole false while the trees that follow the mirror hold part of a transaction
  */
-public record BranchDatabase(Branch branch, boolean mirrorIsWhole) implements Database {
+public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch clashes)
+    implements Database {
   @Override
   public Schema schema() {
     return branch.schema();
@@ -45,7 +47,12 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole) implements Da
   @Override
   public boolean hasMisfits(TableId table, StoreReader store) {
     BaseTable base = branch.base().tables().get(table);
-    return base != null && base.misfits(schema().table(table), branch.baseTrees(store)).any();
+    if (base == null) {
+      return false;
+    }
+    Table shown = schema().table(table);
+    return base.misfits(shown, branch.baseTrees(store)).any()
+        || !clashes.known(branch, shown, store).isEmpty();
   }
 
   @Override

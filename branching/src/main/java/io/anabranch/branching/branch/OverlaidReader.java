@@ -92,8 +92,13 @@ final class OverlaidReader implements TableReader {
     }
     return new JoinedCursor(
         own.scanIndex(index, range, reverse),
-        baseRows.scanIndex(index, range, reverse, key -> !isHidden(key) && own.get(key) == null),
+        baseRows.scanIndex(index, range, reverse, this::showsProductionAt),
         reverse);
+  }
+
+  /** Returns whether a production row with this key would show. */
+  boolean showsProductionAt(Bytes key) {
+    return !isHidden(key) && own.get(key) == null;
   }
 
   boolean hidesSource(Bytes sourceKey) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -146,6 +147,7 @@ final class PendingView {
     if (!newKey && uniques.isEmpty()) {
       return;
     }
+    BiPredicate<Index, Bytes> known = newKey ? (_, _) -> false : knownDuplicates(change.before());
     try (RowCursor rows =
         PlacedReader.of(pending.overlay().rows(), table.id(), store).scan(KeyRange.ALL, false)) {
       while (rows.next()) {
@@ -156,6 +158,7 @@ final class PendingView {
                     .filter(unique ->
                         isDuplicate(
                             reader, unique.getKey(), unique.getValue(), rows.key(), rows.value()))
+                    .filter(unique -> !known.test(unique.getKey(), rows.key()))
                     .map(unique -> unique.getKey().name())
                     .findFirst();
         if (broken.isPresent()
@@ -169,6 +172,20 @@ final class PendingView {
         }
       }
     }
+  }
+
+  /** Tells whether an own row shared its value in a unique index before the switch too. */
+  private BiPredicate<Index, Bytes> knownDuplicates(Table before) {
+    TableReader present =
+        OverlaidReader.open(
+            before.id(), branch.overlay(), branch.base(), branch.baseTrees(store), store);
+    return (next, key) -> {
+      Bytes row = present.get(key);
+      return row != null
+          && before.indexes().stream()
+              .filter(index -> index.unique() && index.id().equals(next.id()))
+              .anyMatch(index -> isDuplicate(present, index, encoder(before, index), key, row));
+    };
   }
 
   private static boolean isDuplicate(

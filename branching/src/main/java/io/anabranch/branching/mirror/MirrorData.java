@@ -121,7 +121,7 @@ public final class MirrorData {
     return branch.hold() != null ? branch.hold().at() : feed.applied();
   }
 
-  Stream<Branch> branches() {
+  public Stream<Branch> branches() {
     return branches.values().stream().map(BranchEntry::branch).filter(Objects::nonNull);
   }
 

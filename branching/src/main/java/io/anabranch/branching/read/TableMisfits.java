@@ -29,9 +29,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the table whose keys name the rows
  * @param keepsKey whether a row's key in the table is its key in the source
+ * @param others misfits that no tree of the table holds
  */
 public record TableMisfits(
-    Table source, Table table, Placement placement, boolean keepsKey, Trees trees) {
+    Table source,
+    Table table,
+    Placement placement,
+    boolean keepsKey,
+    Trees trees,
+    List<Found> others) {
   /** Telling rows apart takes memory, so a count over several trees is a lower bound past this. */
   private static final int MAX_DISTINCT = 1_000_000;
 
@@ -44,8 +50,17 @@ public record TableMisfits(
   public record Found(
       Bytes sourceKey, @Nullable Bytes key, SqlState state, String reason, @Nullable Index index) {}
 
+  public TableMisfits(
+      Table source, Table table, Placement placement, boolean keepsKey, Trees trees) {
+    this(source, table, placement, keepsKey, trees, List.of());
+  }
+
+  public TableMisfits and(List<Found> others) {
+    return new TableMisfits(source, table, placement, keepsKey, trees, others);
+  }
+
   public boolean any() {
-    return counts().anyMatch(count -> count > 0);
+    return !others.isEmpty() || counts().anyMatch(count -> count > 0);
   }
 
   /** Returns whether the source's row with this key is a misfit. */
@@ -62,7 +77,7 @@ public record TableMisfits(
   /** Counts rows, each once however many constraints it breaks. */
   public long count() {
     long largest = counts().max().orElse(0);
-    if (counts().sum() == largest) {
+    if (others.isEmpty() && counts().sum() == largest) {
       return largest;
     }
     Set<Bytes> rows = new HashSet<>();
@@ -75,7 +90,7 @@ public record TableMisfits(
 
   /** Gives each misfit to the visitor until it returns false. A row may come more than once. */
   public void visit(Predicate<Found> visitor) {
-    AtomicBoolean going = new AtomicBoolean(true);
+    AtomicBoolean going = new AtomicBoolean(others.stream().allMatch(visitor));
     BiConsumer<TreeId, java.util.function.Function<TreeMisfit, Found>> visitTree =
         (tree, explain) -> {
           if (going.get() && trees.open(tree).misfitCount() > 0) {

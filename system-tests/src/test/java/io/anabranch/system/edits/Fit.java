@@ -6,7 +6,7 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.row.EntryEncoder;
-import io.anabranch.model.schema.Index;
+import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Table;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What becomes of production's rows in another schema, worked out one row at a time.
@@ -32,20 +35,8 @@ record Fit(Map<Long, Bytes> shown, Set<Long> misfits, List<Set<Long>> collisions
       try {
         Translator.Translated row = new Translator(mapping).translate(source);
         shown.put(id, row.row());
-        for (Index index : table.indexes()) {
-          var entry =
-              new EntryEncoder(table.layout(), index.parts(), index.predicate())
-                  .encode(row.key(), row.row());
-          if (index.unique() && entry != null && !entry.hasNull()) {
-            holders
-                .computeIfAbsent(
-                    List.of(
-                        index.id(),
-                        Bytes.wrap(Arrays.copyOf(entry.bytes().array(), entry.prefixLength()))),
-                    _ -> new TreeSet<>())
-                .add(id);
-          }
-        }
+        uniqueValues(table, row.row())
+            .forEach(value -> holders.computeIfAbsent(value, _ -> new TreeSet<>()).add(id));
         if (breaksARule(table, row.row())) {
           misfits.add(id);
         }
@@ -55,6 +46,37 @@ record Fit(Map<Long, Bytes> shown, Set<Long> misfits, List<Set<Long>> collisions
     }
     return new Fit(
         shown, misfits, holders.values().stream().filter(ids -> ids.size() > 1).toList());
+  }
+
+  /** Adds, as misfits, the rows that show on a branch and share a unique value with an own row. */
+  Fit under(List<Bytes> ownRows, Predicate<Long> shows, Table table) {
+    Set<List<Object>> taken =
+        ownRows.stream().flatMap(row -> uniqueValues(table, row)).collect(Collectors.toSet());
+    Set<Long> all = new TreeSet<>(misfits);
+    shown.forEach((id, row) -> {
+      // An index expression may fail on a row that is a misfit already.
+      if (!all.contains(id)
+          && shows.test(id)
+          && uniqueValues(table, row).anyMatch(taken::contains)) {
+        all.add(id);
+      }
+    });
+    return new Fit(shown, all, collisions);
+  }
+
+  private static Stream<List<Object>> uniqueValues(Table table, Bytes row) {
+    Bytes key = new RowCodec(table.layout()).key(row);
+    return table.indexes().stream()
+        .mapMulti((index, values) -> {
+          var entry =
+              new EntryEncoder(table.layout(), index.parts(), index.predicate()).encode(key, row);
+          if (index.unique() && entry != null && !entry.hasNull()) {
+            values.accept(
+                List.of(
+                    index.id(),
+                    Bytes.wrap(Arrays.copyOf(entry.bytes().array(), entry.prefixLength()))));
+          }
+        });
   }
 
   boolean isPerfect() {

@@ -314,7 +314,9 @@ class RandomMisfitsTest {
     BranchView view = paused != null ? paused : held != null ? held : live;
     List<Misfits.Misfit> listed = control.misfits(BRANCH);
     for (Table table : branchSchema.schema().tables()) {
-      Fit fit = view.fit(table);
+      Fit fit =
+          view.fit(table)
+              .under(own.of(table.id()), id -> !hidden.contains(List.of(table.id(), id)), table);
       List<Bytes> rows =
           Stream.concat(
                   own.of(table.id()).stream(),

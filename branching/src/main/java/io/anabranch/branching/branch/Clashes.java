@@ -1,0 +1,165 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.placement.Placement;
+import io.anabranch.branching.read.TableMisfits;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.TreeReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the production rows that show in a branch's table and share a unique value with an own row.
+ * No tree can hold these misfits, since branches share production's trees and each has its own
+ * rows.
+ */
+final class Clashes {
+  /** A search ends at this many, so a count is a lower bound past it. */
+  private static final int MAX_FOUND = 10_000;
+
+  private final Overlay overlay;
+  private final Table table;
+  private final BaseTable base;
+  private final Placement own;
+  private final Trees trees;
+  private final StoreReader store;
+  private final List<Index> uniques;
+
+  Clashes(Branch branch, Table table, BaseTable base, StoreReader store) {
+    this.table = table;
+    this.base = base;
+    this.store = store;
+    overlay = branch.overlay();
+    own = overlay.rows().placement(table.id());
+    trees = branch.baseTrees(store);
+    uniques = table.indexes().stream().filter(Index::unique).toList();
+  }
+
+  /** Returns the number of own unique values, which is what the time of a search grows with. */
+  long ownValues() {
+    return uniques.stream().mapToLong(index -> live(own.index(index.id())).count()).sum();
+  }
+
+  /** Returns a value that stays equal for only as long as a search would find the same rows. */
+  List<Object> fingerprint() {
+    List<Object> parts = new ArrayList<>();
+    parts.add(live(overlay.hidden(table.id())).digest());
+    for (Index index : uniques) {
+      parts.add(index);
+      parts.add(live(own.index(index.id())).digest());
+      parts.add(trees.open(base.placement().index(index.id())).digest());
+    }
+    if (!base.keepsKey()) {
+      // Under a new key, the rows themselves decide which of production's show.
+      parts.add(live(own.rows()).digest());
+      parts.add(trees.open(base.placement().rows()).digest());
+    }
+    return parts;
+  }
+
+  List<TableMisfits.Found> search() {
+    List<TableMisfits.Found> found = new ArrayList<>();
+    uniques.forEach(index -> search(index, found));
+    return found;
+  }
+
+  private void search(Index index, List<TableMisfits.Found> found) {
+    var reader = new OverlaidReader(table.id(), overlay, base, trees, store, null);
+    var encoder = new EntryEncoder(table.layout(), index.parts(), null);
+    TreeReader ownRows = live(own.rows());
+    try (RowCursor mine = live(own.index(index.id())).scan(KeyRange.ALL, false);
+        var production = new Holders(trees.open(base.placement().index(index.id())))) {
+      while (found.size() < MAX_FOUND && mine.next()) {
+        Bytes ownKey = mine.value();
+        byte[] entry = mine.key().array();
+        Bytes value = Bytes.wrap(Arrays.copyOf(entry, entry.length - ownKey.length()));
+        if (!production.skipTo(value)
+            || Objects.requireNonNull(
+                    encoder.encode(ownKey, Objects.requireNonNull(ownRows.get(ownKey))))
+                .hasNull()) {
+          continue;
+        }
+        production.take(
+            value,
+            key -> {
+              if (found.size() < MAX_FOUND && reader.showsProductionAt(key)) {
+                found.add(
+                    new TableMisfits.Found(
+                        base.sourceKeys(key, trees).getFirst(),
+                        key,
+                        SqlState.UNIQUE_VIOLATION,
+                        TableMisfits.duplicate(index.name()) + " with a row written on the branch",
+                        index));
+              }
+            });
+      }
+    }
+  }
+
+  private TreeReader live(TreeId tree) {
+    return store.tree(tree, null);
+  }
+
+  /** Looks up rising values in an index, by steps while they are close and by seeks otherwise. */
+  private static final class Holders implements AutoCloseable {
+    private static final int STEPS_PER_SEEK = 8;
+    private final TreeReader index;
+    private RowCursor cursor;
+    private @Nullable Bytes entry;
+
+    Holders(TreeReader index) {
+      this.index = index;
+      cursor = index.scan(KeyRange.ALL, false);
+      step();
+    }
+
+    /** Passes all lower values, and returns whether a row holds this one. */
+    boolean skipTo(Bytes value) {
+      for (int steps = 0; entry != null && entry.compareTo(value) < 0; steps++) {
+        if (steps == STEPS_PER_SEEK) {
+          RowCursor passed = cursor;
+          cursor = index.scan(new KeyRange(value, null), false);
+          passed.close();
+        }
+        step();
+      }
+      return isAt(value);
+    }
+
+    /** Gives out the keys of the rows that hold the value just skipped to. */
+    void take(Bytes value, Consumer<Bytes> keys) {
+      for (; isAt(value); step()) {
+        keys.accept(cursor.value());
+      }
+    }
+
+    private boolean isAt(Bytes value) {
+      Bytes end = KeyCodec.startingWith(value).to();
+      return entry != null
+          && entry.compareTo(value) >= 0
+          && (end == null || entry.compareTo(end) < 0);
+    }
+
+    private void step() {
+      entry = cursor.next() ? cursor.key() : null;
+    }
+
+    @Override
+    public void close() {
+      cursor.close();
+    }
+  }
+}

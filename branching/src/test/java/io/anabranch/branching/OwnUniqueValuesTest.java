@@ -1,0 +1,120 @@
+package io.anabranch.branching;
+
+import static io.anabranch.branching.ShardPair.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A production row that arrives with an own row's unique value is a misfit. */
+final class OwnUniqueValuesTest {
+  private ShardPair pair;
+  private DatabaseId branch;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    pair = new ShardPair(folder);
+    pair.ddl(
+        PRODUCTION, "CREATE TABLE t (k int, n int, v text, PRIMARY KEY (k, n), UNIQUE (k, v))");
+    pair.put(PRODUCTION, "1,1,a");
+    branch = pair.branch();
+    pair.put(branch, "7,1,same");
+  }
+
+  @AfterEach
+  void stop() {
+    pair.close();
+  }
+
+  private void feed(String... rows) {
+    pair.put(PRODUCTION, rows);
+    pair.await(branch);
+  }
+
+  /** Takes each misfit as its n in production. */
+  private void assertMisfits(String... expected) {
+    assertThat(pair.warns(branch)).isEqualTo(expected.length > 0);
+    assertThat(pair.ask(new BranchRequests.Await(branch, 0, 0)).misfitRows())
+        .isEqualTo(expected.length);
+    assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 100)).first())
+        .map(misfit -> misfit.key().getLast().text())
+        .containsExactly(expected);
+  }
+
+  @Test
+  void staysVisibleAndIsListedUntilEitherRowIsFixed() {
+    feed("7,2,same");
+    assertMisfits("2");
+    assertThat(pair.misfits(branch)).containsExactly("7 23505");
+    assertThat(pair.rows(branch)).containsExactly("1,1,a", "7,1,same", "7,2,same");
+    assertThat(pair.verify(branch).differences()).isEmpty();
+    assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 100, true)).count()).isZero();
+
+    feed("7,2,other");
+    assertMisfits();
+    feed("7,2,same");
+    assertMisfits("2");
+    pair.put(branch, "7,1,mine");
+    assertMisfits();
+    feed("7,3,mine");
+    assertMisfits("3");
+    pair.delete(branch, "7,3,mine");
+    assertMisfits();
+  }
+
+  @Test
+  void nullsPrefixesAndReplacedRowsAreNoDuplicates() {
+    pair.put(branch, "7,2,null", "1,1,a");
+    feed("7,3,null", "7,4,sam", "7,5,same2", "7,1,same");
+    assertMisfits();
+  }
+
+  @Test
+  void followsAPauseAndAReset() {
+    pair.pause(branch);
+    pair.put(PRODUCTION, "7,2,same");
+    pair.awaitMirror();
+    assertMisfits();
+    pair.resume(branch);
+    pair.await(branch);
+    assertMisfits("2");
+    pair.reset(branch);
+    assertMisfits();
+  }
+
+  @Test
+  void stopsNoUnrelatedEditAndCountsOnce() {
+    feed("7,2,same");
+    assertThat(pair.ddl(branch, "ALTER TABLE t ADD x int DEFAULT 1, ADD CHECK (n < 3)")).isEmpty();
+    assertMisfits("2");
+    feed("7,2,other", "7,3,same");
+    assertMisfits("3");
+  }
+
+  @Test
+  void isListedByProductionsKeyUnderANewKey() {
+    assertThat(pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v, n)"))
+        .isEmpty();
+    feed("7,2,same");
+    assertMisfits("2");
+  }
+
+  @Test
+  void isFoundAmongManyOwnRowsWithoutBeingAskedFor() {
+    pair.insertTogether(IntStream.range(10, 4000).mapToObj(k -> k + ",1,theirs").toList());
+    pair.await(branch);
+    IntStream.range(1, 150).forEach(k -> pair.put(branch, 20 * k + ",2,own"));
+    feed("2000,3,own");
+    pair.until(() -> pair.warns(branch));
+    assertMisfits("3");
+    feed("2000,3,fixed");
+    pair.until(() -> !pair.warns(branch));
+    assertMisfits();
+  }
+}
