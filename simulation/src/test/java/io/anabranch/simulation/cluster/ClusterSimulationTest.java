@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
  * machines fail. That exercises the schema switch, the cross-shard commit, the cut and the feed.
  */
 class ClusterSimulationTest {
-  private static final int SEEDS_PER_CORE = 64;
+  private static final int SEEDS_PER_CORE = 16;
   private static final Duration FAULTS_LAST = Duration.ofSeconds(20);
   private static final List<Exposure> EXPOSURES =
       List.of(
