@@ -68,7 +68,7 @@ public final class Main {
                 history,
                 "check" + Instant.now().getEpochSecond(),
                 seed,
-                new Workload.Load(rate, large))) {
+                new Workload.Load(rate, large, false))) {
       System.out.println("recording");
       Instant end = Instant.now().plusSeconds(seconds);
       while (Instant.now().isBefore(end) && !workload.isBroken()) {
@@ -120,7 +120,7 @@ public final class Main {
               names = "--lanes",
               split = ",",
               defaultValue = "plain",
-              description = "The kind of each of the run's clusters: plain, tls, peak or large.")
+              description = "The kind of each of the run's clusters: plain, tls, peak, large or bulk.")
           List<Lane.Kind> kinds,
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,

@@ -50,6 +50,20 @@ final class PlantedBugs {
           case TRANSACTIONS_ATOMIC -> () -> undo(pausedBranch(), transferIn(pausedBranch()));
           case COPY_WHOLE_OR_ABSENT ->
               () -> events.add(new Event.Copy(end.span(), Outcome.UNKNOWN, null, 500, 250));
+          case LARGE_COMMIT_WHOLE_OR_ABSENT ->
+              () -> {
+                var before = new Span(0, 1);
+                events.add(
+                    new Event.BulkWrite(new Event.Attempt(1, before, Outcome.ACKNOWLEDGED, null)));
+                events.add(new Event.BulkRead(end.span(), 9, List.of(new Event.Group(0, 0, 9))));
+              };
+          case DDL_COMMITS_WITH_ROWS ->
+              () ->
+                  events.add(
+                      new Event.Definition(
+                          new Event.Attempt(1, end.span(), Outcome.UNKNOWN, null), 16, 0, 16));
+          case ONE_INSTANT ->
+              () -> events.add(new Event.Sum(Event.PRODUCTION, end.span(), List.of(), 1));
           case TOTALS_CONSERVED ->
               () ->
                   changeAccount(

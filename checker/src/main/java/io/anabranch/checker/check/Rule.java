@@ -11,6 +11,12 @@ public enum Rule {
   TRANSACTIONS_ATOMIC,
   /** A COPY leaves all its rows if it was acknowledged, none if it failed, and never some. */
   COPY_WHOLE_OR_ABSENT,
+  /** Every query sees all of a large commit or none, and an acknowledged one exactly once. */
+  LARGE_COMMIT_WHOLE_OR_ABSENT,
+  /** A transaction's schema change and its rows are both there or both absent. */
+  DDL_COMMITS_WITH_ROWS,
+  /** A sum over several shards never sees part of a transfer, or part of a branch's reset. */
+  ONE_INSTANT,
   TOTALS_CONSERVED,
   /** Production's reads and writes of each key fit one order that respects real time. */
   LINEARIZABLE,

@@ -24,6 +24,7 @@ public record Verdict(Findings findings, String summary) {
     OwnWriteChecks.check(events, findings);
     events.sightings().forEach(new SchemaChecks(events, findings)::check);
     AftermathChecks.check(events, findings);
+    BulkChecks.check(events, findings);
     var service = new ServiceChecks(events, findings);
     service.checkErrors();
     service.checkCopies();
@@ -35,6 +36,7 @@ public record Verdict(Findings findings, String summary) {
     return new Verdict(
         findings,
         counts(events, service)
+            + BulkChecks.summary(events)
             + pauses(events, service)
             + new Stalls(events).describe(service.overLimit()));
   }
@@ -125,7 +127,7 @@ public record Verdict(Findings findings, String summary) {
         .collect(Collectors.joining());
   }
 
-  private static String tally(Stream<?> values) {
+  static String tally(Stream<?> values) {
     return values
         .collect(Collectors.groupingBy(String::valueOf, TreeMap::new, Collectors.counting()))
         .toString();

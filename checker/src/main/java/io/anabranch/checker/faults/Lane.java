@@ -20,6 +20,8 @@ public record Lane(List<Kind> kinds, int number, long seed) {
   private static final int LONGEST_CALM_MILLIS = 2000;
   private static final String PROMISED =
       "(kill|pause|isolate|power loss on) production leader|restart production leader.*";
+  private static final String ABRUPT =
+      "(kill|pause|isolate|power loss on) ((production|branch|control) leader|production gateway|everything)";
   private static final String IN_A_COPY =
       ".* at (build|seed|transfer|store).*|(empty disk on|replace) (production|branch) .*";
 
@@ -31,10 +33,12 @@ public record Lane(List<Kind> kinds, int number, long seed) {
     /** It takes the peak rate of writes, and every other fault is one whose cost is promised. */
     PEAK,
     /** Its builds and seeds take seconds, and all faults land inside them. */
-    LARGE;
+    LARGE,
+    /** It has large commits, DDL with rows, sums and resets. Half its faults land in the first. */
+    BULK;
 
     Workload.Load load() {
-      return new Workload.Load(this == PEAK ? PEAK_RATE : 0, this == LARGE);
+      return new Workload.Load(this == PEAK ? PEAK_RATE : 0, this == LARGE, this == BULK);
     }
 
     /** Only the optimizing compiler has the processor's instructions for encryption. */
@@ -54,6 +58,8 @@ public record Lane(List<Kind> kinds, int number, long seed) {
         switch (kind()) {
           case PLAIN, TLS -> deal(all);
           case PEAK -> alternate(Scenario.matching(all, PROMISED), all);
+          case BULK ->
+              alternate(Scenario.matching(LargeCommits.all(), only), Scenario.matching(all, ABRUPT));
           case LARGE ->
               alternate(
                   Scenario.matching(LongCopies.all(), only), Scenario.matching(all, IN_A_COPY));
@@ -77,7 +83,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
 
   int shards() {
     return switch (kind()) {
-      case PLAIN, TLS -> 2 + number % 3;
+      case PLAIN, TLS, BULK -> 2 + number % 3;
       case PEAK -> 2;
       case LARGE -> 1;
     };

@@ -293,7 +293,7 @@ public final class Scenarios {
   }
 
   /** Stops just the thread at the failpoint or, as often, its whole process. */
-  private static void freeze(Stage stage, Machine machine) {
+  static void freeze(Stage stage, Machine machine) {
     if (stage.random().nextBoolean()) {
       machine.pause();
     }

@@ -60,6 +60,31 @@ public sealed interface Event {
   record Copy(Span span, Outcome outcome, @Nullable Failure failure, long sent, long found)
       implements Event {}
 
+  /** A statement or a transaction, and what its client may conclude. */
+  record Attempt(int number, Span span, Outcome outcome, @Nullable Failure failure) {}
+
+  /** One commit that counts itself in every row of a large table, and leaves its number there. */
+  record BulkWrite(Attempt attempt) implements Event {}
+
+  /** The rows of the large table that agree on their last writer and their count of writes. */
+  record Group(int last, int writes, long rows) {}
+
+  /** One query of the large table, which should have so many rows. */
+  record BulkRead(Span span, long rows, List<Group> groups) implements Event {}
+
+  /** A transaction that creates a table and writes to it and to an old one, and what it left. */
+  record Definition(Attempt attempt, long sent, long inOldTable, long inNewTable) implements Event {
+    public static final long NO_TABLE = -1;
+  }
+
+  /** A transfer between balances that add up to zero. */
+  record Transfer(String database, Attempt attempt) implements Event {}
+
+  /** The total of those balances, by one query or one REPEATABLE READ transaction. */
+  record Sum(String database, Span span, List<String> queries, long total) implements Event {}
+
+  record SumFailed(String database, Span span, Failure failure) implements Event {}
+
   /** A write on a branch, which sets an account's owner to the write's id. */
   record OwnWrite(
       String database,

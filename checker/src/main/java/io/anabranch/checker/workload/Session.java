@@ -110,6 +110,28 @@ public final class Session implements AutoCloseable {
     connection().setAutoCommit(true);
   }
 
+  /** Runs a lone statement, or several as a transaction. */
+  Event.Attempt attempt(int number, List<String> statements) {
+    long start = Span.now();
+    boolean committing = statements.size() == 1;
+    try {
+      if (committing) {
+        execute(statements.getFirst());
+      } else {
+        begin();
+        for (String statement : statements) {
+          execute(statement);
+        }
+        committing = true;
+        commit();
+      }
+      return new Event.Attempt(number, Span.since(start), Event.Outcome.ACKNOWLEDGED, null);
+    } catch (SQLException e) {
+      Event.Outcome outcome = committing ? outcomeOf(e) : Event.Outcome.FAILED;
+      return new Event.Attempt(number, Span.since(start), outcome, recover(e));
+    }
+  }
+
   List<Long> positions() throws SQLException {
     return List.copyOf(byShard("anabranch_positions()").values());
   }

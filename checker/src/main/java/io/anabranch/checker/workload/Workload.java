@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** All the clients of a run, from the creation of their tables to the last read at rest. */
 public final class Workload implements AutoCloseable {
@@ -34,14 +35,16 @@ public final class Workload implements AutoCloseable {
   private final Crew clients;
   private final Crew control;
   private final Cycles cycles;
+  private final @Nullable Bulk bulk;
 
   /**
    * How much a run asks of the cluster.
    *
    * @param rate single-row writes a second on each shard, on top of the ordinary clients'
    * @param large whether each shard gets some hundred megabytes of idle rows
+   * @param bulk whether large commits, DDL with rows, sums and resets run too
    */
-  public record Load(int rate, boolean large) {}
+  public record Load(int rate, boolean large, boolean bulk) {}
 
   /** Creates the tables and starts the clients. */
   public Workload(Tool tool, History history, String prefix, long seed, Load load)
@@ -72,6 +75,10 @@ public final class Workload implements AutoCloseable {
     }
     startReaders(random.split());
     clients.repeat("loader", 0, loader::step, loader::close);
+    bulk = load.bulk() ? new Bulk(commands, tables, history, shards) : null;
+    if (bulk != null) {
+      bulk.start(url, clients, random.split());
+    }
     cycles = new Cycles(commands, tables, history, connect(), random.split());
     control.repeat("cycles", 0, cycles::runOne, cycles::finish);
   }
@@ -102,6 +109,9 @@ public final class Workload implements AutoCloseable {
       List<Long> positions = last.positions(Span.now());
       last.readCut(positions, false);
       last.readCut(positions, true);
+      if (bulk != null) {
+        bulk.countAtRest(url);
+      }
     } catch (Patience.Exhausted e) {
       history.add(new Event.Breakdown(Span.now(), e.toString()));
     }
