@@ -120,7 +120,8 @@ public final class Main {
               names = "--lanes",
               split = ",",
               defaultValue = "plain",
-              description = "The kind of each of the run's clusters: plain, tls, peak, large or bulk.")
+              description =
+                  "The kind of each of the run's clusters: plain, tls, peak, large or bulk.")
           List<Lane.Kind> kinds,
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,

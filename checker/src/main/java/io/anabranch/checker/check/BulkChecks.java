@@ -80,8 +80,8 @@ final class BulkChecks {
     long due =
         begun.stream()
             .filter(write -> write.outcome() == Outcome.ACKNOWLEDGED)
-            .filter(write ->
-                write.span().end() < read.span().start() || write.number() <= group.last())
+            .filter(
+                write -> write.span().end() < read.span().start() || write.number() <= group.last())
             .count();
     return due <= group.writes()
         && group.writes() <= begun.size()

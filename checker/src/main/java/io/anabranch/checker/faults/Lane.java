@@ -59,7 +59,8 @@ public record Lane(List<Kind> kinds, int number, long seed) {
           case PLAIN, TLS -> deal(all);
           case PEAK -> alternate(Scenario.matching(all, PROMISED), all);
           case BULK ->
-              alternate(Scenario.matching(LargeCommits.all(), only), Scenario.matching(all, ABRUPT));
+              alternate(
+                  Scenario.matching(LargeCommits.all(), only), Scenario.matching(all, ABRUPT));
           case LARGE ->
               alternate(
                   Scenario.matching(LongCopies.all(), only), Scenario.matching(all, IN_A_COPY));

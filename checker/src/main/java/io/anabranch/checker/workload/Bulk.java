@@ -85,7 +85,8 @@ final class Bulk {
       List<Event.Group> groups =
           session.query(
               row -> new Event.Group(row.getInt(1), row.getInt(2), row.getLong(3)),
-              tables.named(COUNT + (byIndex ? "WHERE writes >= 0 " : "") + "GROUP BY last, writes"));
+              tables.named(
+                  COUNT + (byIndex ? "WHERE writes >= 0 " : "") + "GROUP BY last, writes"));
       history.add(new Event.BulkRead(Span.since(start), rows, groups));
       return true;
     } catch (SQLException e) {
