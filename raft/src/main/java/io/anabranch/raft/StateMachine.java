@@ -57,6 +57,14 @@ public interface StateMachine<R> {
     return false;
   }
 
+  /**
+   * Counts the pieces of background work, such as a build or a copy, that clients wait for and that
+   * this replica has yet to finish. The lead goes to a replica with fewer. Any thread, and often.
+   */
+  default int unfinishedWork() {
+    return 0;
+  }
+
   /** Makes what is applied durable, because the log has grown. Runs off the loop and may block. */
   void flush();
 
