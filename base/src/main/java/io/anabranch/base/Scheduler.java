@@ -1,5 +1,6 @@
 package io.anabranch.base;
 
+import io.anabranch.base.budget.Budget;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,6 +18,9 @@ public interface Scheduler {
   long epochMillis();
 
   RandomGenerator random();
+
+  /** Returns what all of this node's background work asks for processor and disk. */
+  Budget budget();
 
   /**
    * Returns how many processors background work could just now have added without delaying writes.

@@ -1,5 +1,7 @@
 package io.anabranch.base;
 
+import com.google.common.base.Suppliers;
+import io.anabranch.base.budget.Budget;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,6 +31,9 @@ public final class SystemScheduler implements Scheduler {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("offload-", 0).factory());
 
+  private final Supplier<Budget> budget =
+      Suppliers.memoize(() -> Budget.start(this, Runtime.getRuntime().availableProcessors()));
+
   public SystemScheduler() {
     pool.allowCoreThreadTimeOut(true);
   }
@@ -52,6 +57,11 @@ public final class SystemScheduler implements Scheduler {
   @Override
   public RandomGenerator random() {
     return RANDOM;
+  }
+
+  @Override
+  public Budget budget() {
+    return budget.get();
   }
 
   @Override

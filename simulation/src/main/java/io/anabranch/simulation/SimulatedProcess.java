@@ -3,6 +3,7 @@ package io.anabranch.simulation;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Budget;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One life of a node: a scheduler in virtual time, which can be paused and crashed. */
 public final class SimulatedProcess implements Scheduler {
   private static final long EPOCH_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+  private static final int PROCESSORS = 2;
   private static final Duration QUICK = Duration.ofNanos(2_000);
   private static final Duration SLOW = Duration.ofMillis(2);
   private static final Duration STALL = Duration.ofMillis(600);
@@ -35,6 +37,7 @@ public final class SimulatedProcess implements Scheduler {
   private final List<Runnable> onCrash = new ArrayList<>();
   private Consumer<String> failpoints = _ -> {};
   private @Nullable Fiber fiber;
+  private @Nullable Budget budget;
   private double stallChance;
   private long diskDelayNanos;
   private boolean alive = true;
@@ -139,6 +142,14 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public RandomGenerator random() {
     return world.random();
+  }
+
+  @Override
+  public Budget budget() {
+    if (budget == null) {
+      budget = Budget.start(this, PROCESSORS);
+    }
+    return budget;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SpareRate;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
@@ -267,6 +268,11 @@ final class RocksStore implements Store, Ledger.Listener {
             listener.run();
           }
         }));
+  }
+
+  @Override
+  public void prioritizeBuilds(Priority priority) {
+    builder.prioritize(priority);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.budget.Priority;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,12 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** Sets what runs on the loop whenever a build changes phase. */
   void onProgress(Runnable listener);
+
+  /**
+   * Sets the priority of this store's builds, including those under way. It is {@link
+   * Priority#AWAITED} when the store opens. Any thread.
+   */
+  void prioritizeBuilds(Priority priority);
 
   /** Tells the builder how write latency compares with its usual value, so that it can yield. */
   void reportPressure(double ratio);

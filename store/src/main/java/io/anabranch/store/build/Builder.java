@@ -2,6 +2,7 @@ package io.anabranch.store.build;
 
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.store.BuildProgress;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
@@ -52,6 +53,7 @@ public final class Builder {
   private int smallJobs;
   private boolean announcementDue;
   private volatile Runnable listener = () -> {};
+  private volatile Priority priority = Priority.AWAITED;
   private volatile boolean stopped;
 
   /**
@@ -71,6 +73,15 @@ public final class Builder {
 
   public void onProgress(Runnable listener) {
     this.listener = listener;
+  }
+
+  /** Any thread. */
+  public void prioritize(Priority priority) {
+    this.priority = priority;
+  }
+
+  public Priority priority() {
+    return priority;
   }
 
   public void reportPressure(double ratio) {

@@ -1,0 +1,34 @@
+package io.anabranch.base.budget;
+
+/**
+ * What a byte costs the processor and the disk together, for work that cannot time itself because
+ * the kernel or RocksDB does it. The prices only weigh one kind of work against another, since the
+ * budget as a whole follows the harm.
+ */
+public enum Cost {
+  /** Reading a file and sending it, or receiving it and syncing it. */
+  COPY(128 << 20),
+
+  /** Reading stored bytes to check them. */
+  CHECK(512 << 20),
+
+  /** A flush or a compaction, by the bytes that it writes. */
+  REWRITE(32 << 20),
+
+  /** Freeing a file's blocks, which goes through the journal and often on to the device. */
+  DELETE(256 << 20);
+
+  private final double bytesPerProcessorSecond;
+
+  Cost(long bytesPerProcessorSecond) {
+    this.bytesPerProcessorSecond = (double) bytesPerProcessorSecond;
+  }
+
+  long nanos(long bytes) {
+    return (long) (bytes * 1e9 / bytesPerProcessorSecond);
+  }
+
+  long bytesPerSecond(double processors) {
+    return (long) (processors * bytesPerProcessorSecond);
+  }
+}

@@ -1,0 +1,74 @@
+package io.anabranch.base.budget;
+
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides an allowance of processors among the priorities, and spaces out the work of each to fit
+ * its share. Spending takes no lock, since a thread of low priority could hold it for long.
+ */
+final class Shares {
+  /** What a priority gets in any case, since the harm may be someone else's doing. */
+  private static final Map<Priority, Double> FLOORS =
+      Map.of(Priority.AWAITED, 0.25, Priority.BEHIND, 0.1, Priority.HOUSEKEEPING, 0.1);
+
+  /**
+   * A priority keeps this many times what it used from those below it. With only what it used, it
+   * could never win back the processors that they had taken.
+   */
+  private static final double HEADROOM = 2;
+
+  /** Work is paid for after it is done, so this much of the past counts in its favour. */
+  private static final long CREDIT_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final class Share {
+    final AtomicLong paidAt = new AtomicLong();
+    final AtomicLong spentNanos = new AtomicLong();
+    volatile double granted;
+    double used;
+  }
+
+  private final Map<Priority, Share> shares = new EnumMap<>(Priority.class);
+
+  Shares(double allowance, long now) {
+    for (Priority priority : Priority.values()) {
+      var share = new Share();
+      share.paidAt.set(now - CREDIT_NANOS);
+      shares.put(priority, share);
+    }
+    divide(allowance);
+  }
+
+  /** Returns the nanoseconds until the work, and all before it at its priority, is paid for. */
+  long spend(Priority priority, long workNanos, long now) {
+    Share share = of(priority);
+    share.spentNanos.addAndGet(workNanos);
+    long price = (long) (workNanos / share.granted);
+    long earliest = now - CREDIT_NANOS;
+    return share.paidAt.updateAndGet(paidAt -> (paidAt - earliest < 0 ? earliest : paidAt) + price)
+        - now;
+  }
+
+  /** Ends a step, and notes how many processors each priority used in it. */
+  void measure(long stepNanos) {
+    shares
+        .values()
+        .forEach(share -> share.used = (double) share.spentNanos.getAndSet(0) / stepNanos);
+  }
+
+  void divide(double allowance) {
+    double left = allowance;
+    for (Priority priority : Priority.values()) {
+      Share share = of(priority);
+      share.granted = Math.max(Objects.requireNonNull(FLOORS.get(priority)), left);
+      left -= HEADROOM * share.used;
+    }
+  }
+
+  private Share of(Priority priority) {
+    return Objects.requireNonNull(shares.get(priority));
+  }
+}
