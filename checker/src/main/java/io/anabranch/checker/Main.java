@@ -121,7 +121,7 @@ public final class Main {
               split = ",",
               defaultValue = "plain",
               description =
-                  "The kind of each of the run's clusters: plain, tls, peak, large or bulk.")
+                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk or uneven.")
           List<Lane.Kind> kinds,
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,

@@ -51,12 +51,22 @@ final class PlantedBugs {
           case COPY_WHOLE_OR_ABSENT ->
               () -> events.add(new Event.Copy(end.span(), Outcome.UNKNOWN, null, 500, 250));
           case LARGE_COMMIT_WHOLE_OR_ABSENT ->
-              () -> {
-                var before = new Span(0, 1);
-                events.add(
-                    new Event.BulkWrite(new Event.Attempt(1, before, Outcome.ACKNOWLEDGED, null)));
-                events.add(new Event.BulkRead(end.span(), 9, List.of(new Event.Group(0, 0, 9))));
-              };
+              () ->
+                  events.add(
+                      new Event.BulkRead(
+                          Event.PRODUCTION,
+                          end.span(),
+                          List.of(),
+                          List.of(),
+                          9,
+                          List.of(new Event.Group(0, 0, 0, 8))));
+          case RESET_DISCARDS_WRITES ->
+              () ->
+                  events.add(
+                      new Event.Reset(
+                          "reset",
+                          new Event.Attempt(1, end.span(), Outcome.ACKNOWLEDGED, null),
+                          1));
           case DDL_COMMITS_WITH_ROWS ->
               () ->
                   events.add(

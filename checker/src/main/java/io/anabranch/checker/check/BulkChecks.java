@@ -3,7 +3,10 @@ package io.anabranch.checker.check;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Event.Attempt;
 import io.anabranch.checker.history.Event.BulkRead;
+import io.anabranch.checker.history.Event.BulkWrite;
+import io.anabranch.checker.history.Event.Group;
 import io.anabranch.checker.history.Event.Outcome;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,18 +15,12 @@ final class BulkChecks {
   private BulkChecks() {}
 
   static void check(Events events, Findings findings) {
-    List<Attempt> writes =
-        events.all(Event.BulkWrite.class).stream().map(Event.BulkWrite::attempt).toList();
-    List<BulkRead> reads = events.all(BulkRead.class);
-    int seen = 0;
-    // One client reads after another, so the history has the reads in the order of time.
-    for (BulkRead read : reads) {
-      boolean whole = read.groups().size() == 1 && read.groups().getFirst().rows() == read.rows();
+    checkLargeCommits(events, findings);
+    for (var reset : events.all(Event.Reset.class)) {
       findings.require(
-          whole && read.groups().getFirst().writes() >= seen && isPossible(read, writes),
-          Rule.LARGE_COMMIT_WHOLE_OR_ABSENT,
-          read);
-      seen = whole ? read.groups().getFirst().writes() : seen;
+          reset.rowsLeft() == 0 || reset.write().outcome() == Outcome.UNKNOWN,
+          Rule.RESET_DISCARDS_WRITES,
+          reset);
     }
     for (var sum : events.all(Event.Sum.class)) {
       findings.require(sum.total() == 0, Rule.ONE_INSTANT, sum);
@@ -48,7 +45,7 @@ final class BulkChecks {
         : String.join(
             "\n",
             "large commits: "
-                + outcomes(events.all(Event.BulkWrite.class).stream().map(Event.BulkWrite::attempt))
+                + outcomes(events.all(BulkWrite.class).stream().map(BulkWrite::attempt))
                 + ", counted "
                 + events.all(BulkRead.class).size()
                 + " times",
@@ -57,6 +54,7 @@ final class BulkChecks {
                     events.all(Event.Definition.class).stream().map(Event.Definition::attempt)),
             "transfers under sums: "
                 + outcomes(events.all(Event.Transfer.class).stream().map(Event.Transfer::attempt)),
+            "resets: " + events.all(Event.Reset.class).size(),
             "sums: "
                 + Verdict.tally(
                     events.all(Event.Sum.class).stream()
@@ -69,25 +67,63 @@ final class BulkChecks {
                 + "\n");
   }
 
-  /** Each acknowledged write counts once, a failed one never, and one in doubt at most once. */
-  private static boolean isPossible(BulkRead read, List<Attempt> writes) {
-    Event.Group group = read.groups().getFirst();
-    List<Attempt> begun =
-        writes.stream()
-            .filter(write -> write.outcome() != Outcome.FAILED)
-            .filter(write -> write.span().start() <= read.span().end())
+  private static void checkLargeCommits(Events events, Findings findings) {
+    List<BulkWrite> writes =
+        events.all(BulkWrite.class).stream()
+            .filter(write -> write.attempt().outcome() != Outcome.FAILED)
             .toList();
-    long due =
-        begun.stream()
-            .filter(write -> write.outcome() == Outcome.ACKNOWLEDGED)
-            .filter(
-                write -> write.span().end() < read.span().start() || write.number() <= group.last())
-            .count();
+    // A database has one reader, so the history has its reads in the order of time.
+    var seen = new HashMap<List<Object>, Integer>();
+    for (BulkRead read : events.all(BulkRead.class)) {
+      boolean holds = isWhole(read);
+      for (Group group : read.groups()) {
+        int most = seen.merge(List.of(read.database(), group.shard()), group.writes(), Math::max);
+        holds &= group.writes() == most && isPossible(read, group, writes);
+      }
+      findings.require(holds, Rule.LARGE_COMMIT_WHOLE_OR_ABSENT, read);
+    }
+  }
+
+  /** Production's shards must agree with each other. A live branch's shards advance apart. */
+  private static boolean isWhole(BulkRead read) {
+    List<Group> groups = read.groups();
+    return groups.stream().mapToLong(Group::rows).sum() == read.rows()
+        && groups.stream().map(Group::shard).distinct().count() == groups.size()
+        && (!read.database().equals(Event.PRODUCTION)
+            || groups.stream()
+                    .map(group -> List.of(group.last(), group.writes()))
+                    .distinct()
+                    .count()
+                == 1);
+  }
+
+  /** Each acknowledged write counts once, a failed one never, and one in doubt at most once. */
+  private static boolean isPossible(BulkRead read, Group group, List<BulkWrite> writes) {
+    List<BulkWrite> possible =
+        writes.stream().filter(write -> mayShow(write, read, group.shard())).toList();
+    long due = writes.stream().filter(write -> mustShow(write, read, group)).count();
     return due <= group.writes()
-        && group.writes() <= begun.size()
+        && group.writes() <= possible.size()
         && (group.writes() == 0
             ? group.last() == 0
-            : begun.stream().anyMatch(write -> write.number() == group.last()));
+            : possible.stream().anyMatch(write -> write.attempt().number() == group.last()));
+  }
+
+  private static boolean mayShow(BulkWrite write, BulkRead read, int shard) {
+    return write.attempt().span().start() <= read.span().end()
+        && (read.after().isEmpty()
+            || write.positions().getOrDefault(shard, 0L) <= read.after().get(shard));
+  }
+
+  private static boolean mustShow(BulkWrite write, BulkRead read, Group group) {
+    Attempt attempt = write.attempt();
+    boolean beforeTheRead =
+        read.before().isEmpty()
+            ? attempt.span().end() < read.span().start()
+            : write.positions().getOrDefault(group.shard(), Long.MAX_VALUE)
+                <= read.before().get(group.shard());
+    return attempt.outcome() == Outcome.ACKNOWLEDGED
+        && (beforeTheRead || attempt.number() <= group.last());
   }
 
   private static String outcomes(Stream<Attempt> attempts) {

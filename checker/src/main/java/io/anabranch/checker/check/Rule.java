@@ -17,6 +17,8 @@ public enum Rule {
   DDL_COMMITS_WITH_ROWS,
   /** A sum over several shards never sees part of a transfer, or part of a branch's reset. */
   ONE_INSTANT,
+  /** Once a reset has returned, no earlier write on the branch shows. */
+  RESET_DISCARDS_WRITES,
   TOTALS_CONSERVED,
   /** Production's reads and writes of each key fit one order that respects real time. */
   LINEARIZABLE,

@@ -166,6 +166,54 @@ final class ServiceChecks {
     }
   }
 
+  /** Checks the errors of large commits, DDL with rows, sums and resets. */
+  void checkBulkErrors() {
+    for (var write : events.all(Event.BulkWrite.class)) {
+      checkError(Event.PRODUCTION, write.attempt(), write.inTransaction(), "");
+    }
+    // Direct DDL is refused while a merge is held or blocked.
+    events
+        .all(Event.Definition.class)
+        .forEach(made -> checkError(Event.PRODUCTION, made.attempt(), true, "55006"));
+    for (var transfer : events.all(Event.Transfer.class)) {
+      boolean overtaken =
+          transfer.attempt().failure() != null
+              && duringReset(transfer.database(), transfer.attempt().span());
+      checkError(transfer.database(), transfer.attempt(), true, overtaken ? "40001" : "");
+    }
+    events
+        .all(Event.Reset.class)
+        .forEach(reset -> checkError(reset.database(), reset.write(), false, ""));
+    for (var sum : events.all(Event.SumFailed.class)) {
+      boolean instantLost =
+          sum.failure().sqlState().equals("72000")
+              && duringFault(sum.span(), sum.database().equals(Event.PRODUCTION));
+      findings.require(
+          instantLost || allowed(sum.database(), sum.span(), false, sum.failure()),
+          Rule.ONLY_ALLOWED_ERRORS,
+          sum);
+    }
+  }
+
+  private void checkError(
+      String database, Event.Attempt attempt, boolean inTransaction, String excused) {
+    Failure failure = attempt.failure();
+    findings.require(
+        failure == null
+            || failure.sqlState().equals(excused)
+            || allowed(database, attempt.span(), inTransaction, failure),
+        Rule.ONLY_ALLOWED_ERRORS,
+        database,
+        attempt);
+  }
+
+  private boolean duringReset(String branch, Span span) {
+    return events.all(Event.Command.class).stream()
+        .anyMatch(command ->
+            command.span().overlaps(span)
+                && command.arguments().equals(List.of("branch", "reset", branch)));
+  }
+
   void checkIdleTransactions() {
     for (Write write : idleAtLeaderLoss()) {
       findings.require(write.failure() == null, Rule.IDLE_TRANSACTION_SURVIVES, write);

@@ -28,6 +28,7 @@ public record Verdict(Findings findings, String summary) {
     var service = new ServiceChecks(events, findings);
     service.checkErrors();
     service.checkCopies();
+    service.checkBulkErrors();
     if (checkStalls) {
       service.checkStalls();
       service.checkPauses();

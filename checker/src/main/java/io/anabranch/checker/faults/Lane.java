@@ -21,7 +21,9 @@ public record Lane(List<Kind> kinds, int number, long seed) {
   private static final String PROMISED =
       "(kill|pause|isolate|power loss on) production leader|restart production leader.*";
   private static final String ABRUPT =
-      "(kill|pause|isolate|power loss on) ((production|branch|control) leader|production gateway|everything)";
+      "(kill|pause|isolate|power loss on) ((production|branch|control) leader|production gateway|everything)"
+          + "|(empty disk on|restart) (production|branch) leader|log trimmed while the branch cluster is down"
+          + "|crash at (catalog.)?switch.(armed|decided) in .*";
   private static final String IN_A_COPY =
       ".* at (build|seed|transfer|store).*|(empty disk on|replace) (production|branch) .*";
 
@@ -35,7 +37,9 @@ public record Lane(List<Kind> kinds, int number, long seed) {
     /** Its builds and seeds take seconds, and all faults land inside them. */
     LARGE,
     /** It has large commits, DDL with rows, sums and resets. Half its faults land in the first. */
-    BULK;
+    BULK,
+    /** Its faults strike while one replica has a build or a seed that another lacks. */
+    UNEVEN;
 
     Workload.Load load() {
       return new Workload.Load(this == PEAK ? PEAK_RATE : 0, this == LARGE, this == BULK);
@@ -61,6 +65,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
           case BULK ->
               alternate(
                   Scenario.matching(LargeCommits.all(), only), Scenario.matching(all, ABRUPT));
+          case UNEVEN -> endless(Scenario.matching(UnevenReplicas.all(), only), ownSeed());
           case LARGE ->
               alternate(
                   Scenario.matching(LongCopies.all(), only), Scenario.matching(all, IN_A_COPY));
@@ -85,6 +90,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
   int shards() {
     return switch (kind()) {
       case PLAIN, TLS, BULK -> 2 + number % 3;
+      case UNEVEN -> 1 + number % 3;
       case PEAK -> 2;
       case LARGE -> 1;
     };

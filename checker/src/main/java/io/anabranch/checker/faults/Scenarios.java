@@ -362,13 +362,13 @@ public final class Scenarios {
     stage.network().heal();
   }
 
-  private static List<Machine> shuffled(Stage stage, Side side) {
+  static List<Machine> shuffled(Stage stage, Side side) {
     var replicas = new ArrayList<>(stage.cluster().replicas(side));
     Collections.shuffle(replicas, stage.random());
     return replicas;
   }
 
-  private interface Blow {
+  interface Blow {
     void strike(Stage stage, Machine machine) throws IOException;
   }
 

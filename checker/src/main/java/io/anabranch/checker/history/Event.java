@@ -64,13 +64,27 @@ public sealed interface Event {
   record Attempt(int number, Span span, Outcome outcome, @Nullable Failure failure) {}
 
   /** One commit that counts itself in every row of a large table, and leaves its number there. */
-  record BulkWrite(Attempt attempt) implements Event {}
+  record BulkWrite(Attempt attempt, boolean inTransaction, Map<Integer, Long> positions)
+      implements Event {}
 
-  /** The rows of the large table that agree on their last writer and their count of writes. */
-  record Group(int last, int writes, long rows) {}
+  /**
+   * The rows of the large table on one shard that agree on their last writer and their count of
+   * writes.
+   */
+  record Group(int shard, int last, int writes, long rows) {}
 
-  /** One query of the large table, which should have so many rows. */
-  record BulkRead(Span span, long rows, List<Group> groups) implements Event {}
+  /**
+   * One query of the large table, which should have so many rows. On a branch, P is read before and
+   * after.
+   */
+  record BulkRead(
+      String database,
+      Span span,
+      List<Long> before,
+      List<Long> after,
+      long rows,
+      List<Group> groups)
+      implements Event {}
 
   /** A transaction that creates a table and writes to it and to an old one, and what it left. */
   record Definition(Attempt attempt, long sent, long inOldTable, long inNewTable) implements Event {
@@ -83,6 +97,10 @@ public sealed interface Event {
   /** The total of those balances, by one query or one REPEATABLE READ transaction. */
   record Sum(String database, Span span, List<String> queries, long total) implements Event {}
 
+  /** A write on a branch, and how many of its rows were left by the reset that followed. */
+  record Reset(String database, Attempt write, long rowsLeft) implements Event {}
+
+  /** The failure of a query that reads several shards at one instant. */
   record SumFailed(String database, Span span, Failure failure) implements Event {}
 
   /** A write on a branch, which sets an account's owner to the write's id. */

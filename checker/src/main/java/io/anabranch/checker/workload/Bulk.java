@@ -2,58 +2,48 @@ package io.anabranch.checker.workload;
 
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
-import io.anabranch.checker.history.Span;
 import java.net.URI;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Clients whose work spans every shard: large commits, DDL with rows, sums and resets. */
 final class Bulk {
-  /** With an index, this many make a transaction large on each shard. */
-  private static final int ROWS_PER_SHARD = 10_000;
-
   private static final int MARKS = 16;
   private static final int RESETS_PER_BRANCH = 3;
-  private static final String COUNT = "SELECT last, writes, count(*) FROM @bulk ";
 
   private final Commands commands;
   private final Tables tables;
   private final History history;
-  private final int rows;
+  private final LargeTable large;
   private final List<Event.Attempt> definitions = new ArrayList<>();
-  private int updates;
   private int branches;
 
   Bulk(Commands commands, Tables tables, History history, int shards) {
     this.commands = commands;
     this.tables = tables;
     this.history = history;
-    rows = ROWS_PER_SHARD * shards;
+    large = new LargeTable(tables, history, shards);
   }
 
   /** Creates the tables and gives the crew its clients. */
   void start(URI url, Crew crew, SplittableRandom random) throws SQLException {
     try (var session = new Session(url)) {
-      for (String sql :
-          List.of(
-              "CREATE TABLE @bulk (id integer PRIMARY KEY, last integer, writes integer)",
-              "CREATE INDEX ON @bulk (writes)",
-              "INSERT INTO @bulk SELECT i, 0, 0 FROM generate_series(1, " + rows + ") i",
-              "CREATE TABLE @marks (id integer, number integer, PRIMARY KEY (id, number))")) {
-        session.execute(tables.named(sql));
-      }
+      large.create(session);
+      session.execute(
+          tables.named(
+              "CREATE TABLE @marks (id integer, number integer, PRIMARY KEY (id, number))"));
       Purses.create(session, tables.named("@purses"));
       // Production never writes this one, so a live branch shows only its own transactions there.
       Purses.create(session, tables.named("@still"));
     }
     var writer = new Session(url);
-    crew.repeat("bulk writer", 1500, () -> update(writer), writer::close);
-    var reader = new Session(url);
-    SplittableRandom paths = random.split();
-    crew.repeat("bulk reader", 200, () -> count(reader, paths.nextBoolean()), reader::close);
+    crew.repeat("bulk writer", 1500, () -> large.update(writer), writer::close);
+    startCounting(Event.PRODUCTION, url, crew, random.split());
     var definer = new Session(url);
     crew.repeat("definer", 8000, () -> define(definer), () -> countDefinitions(definer));
     new Purses(Event.PRODUCTION, url, tables.named("@purses"), history).start(crew, random.split());
@@ -64,50 +54,40 @@ final class Bulk {
   /** Reads the large table once every writer has stopped. */
   void countAtRest(URI url) {
     try (var session = new Session(url)) {
-      Patience.until("a count at rest", () -> count(session, false) && count(session, true));
+      Patience.until(
+          "a count at rest",
+          () ->
+              large.count(Event.PRODUCTION, session, false)
+                  && large.count(Event.PRODUCTION, session, true));
     }
   }
 
-  private void update(Session session) {
-    int number = ++updates;
-    String update = tables.named("UPDATE @bulk SET writes = writes + 1, last = " + number);
-    List<String> statements =
-        number % 3 != 0
-            ? List.of(update)
-            : List.of(
-                update, "SAVEPOINT s", tables.named("UPDATE @bulk SET last = -1"), "ROLLBACK TO s");
-    history.add(new Event.BulkWrite(session.attempt(number, statements)));
-  }
-
-  private boolean count(Session session, boolean byIndex) {
-    long start = Span.now();
-    try {
-      List<Event.Group> groups =
-          session.query(
-              row -> new Event.Group(row.getInt(1), row.getInt(2), row.getLong(3)),
-              tables.named(
-                  COUNT + (byIndex ? "WHERE writes >= 0 " : "") + "GROUP BY last, writes"));
-      history.add(new Event.BulkRead(Span.since(start), rows, groups));
-      return true;
-    } catch (SQLException e) {
-      history.add(
-          new Event.ReadFailed(
-              Event.PRODUCTION, session.failedSince(start), false, session.recover(e)));
-      return false;
-    }
+  private void startCounting(String database, URI url, Crew crew, SplittableRandom paths) {
+    var reader = new Session(url);
+    crew.repeat(
+        "bulk reader",
+        200,
+        () -> large.count(database, reader, paths.nextBoolean()),
+        reader::close);
   }
 
   private void define(Session session) {
     int number = definitions.size();
-    String values = " SELECT i, " + number + " FROM generate_series(1, " + MARKS + ") i";
     String made = tables.named("@made_" + number);
     definitions.add(
         session.attempt(
             number,
             List.of(
-                tables.named("INSERT INTO @marks") + values,
+                tables.named("INSERT INTO @marks") + marks(number),
                 "CREATE TABLE " + made + " (id integer PRIMARY KEY, number integer)",
-                "INSERT INTO " + made + values)));
+                "INSERT INTO " + made + marks(number))));
+  }
+
+  /** A table that its own transaction creates takes rows only from VALUES. */
+  private static String marks(int number) {
+    return IntStream.range(0, MARKS)
+        .mapToObj(id -> "(" + id + ", " + number + ")")
+        .collect(Collectors.joining(", ", " VALUES ", ""));
   }
 
   private void countDefinitions(Session session) {
@@ -144,11 +124,18 @@ final class Bulk {
         answer -> answer.errorKind().equals("already_exists"), "branch", "create", name);
     commands.insist("branch", "wait", name);
     URI url = commands.url(name);
-    try (var crew = new Crew(history)) {
-      new Purses(name, url, tables.named("@still"), history).start(crew, random);
-      for (int i = 0; i < RESETS_PER_BRANCH; i++) {
+    try (var crew = new Crew(history);
+        var session = new Session(url)) {
+      new Purses(name, url, tables.named("@still"), history).start(crew, random.split());
+      startCounting(name, url, crew, random.split());
+      for (int reset = 1; reset <= RESETS_PER_BRANCH; reset++) {
+        // Production's marks are never negative.
+        Event.Attempt marked =
+            session.attempt(-reset, List.of(tables.named("INSERT INTO @marks") + marks(-reset)));
         Patience.sleep(1500);
         commands.insist("branch", "reset", name);
+        history.add(
+            new Event.Reset(name, marked, rowsOf(session, "@marks WHERE number = " + -reset)));
       }
     }
     commands.insist(answer -> answer.errorKind().equals("not_found"), "branch", "drop", name);

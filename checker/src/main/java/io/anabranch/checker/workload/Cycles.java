@@ -33,6 +33,7 @@ public final class Cycles {
   private volatile Course favoured = Course.ANY;
   private final AtomicInteger branches = new AtomicInteger();
   private final AtomicInteger merges = new AtomicInteger();
+  private final AtomicInteger swaps = new AtomicInteger();
 
   /** How a cycle goes. */
   public enum Course {
@@ -83,6 +84,11 @@ public final class Cycles {
     return merges.get();
   }
 
+  /** Counts the merges that have ended with the new schema in production. */
+  public int swaps() {
+    return swaps.get();
+  }
+
   void runOne() {
     Course drawn = Course.values()[random.nextInt(1, Course.values().length)];
     if (drawn == Course.SEEDED || favoured == Course.SEEDED) {
@@ -103,6 +109,7 @@ public final class Cycles {
     Generation before = current;
     if (finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured)) {
       current = next;
+      swaps.incrementAndGet();
     }
     merges.incrementAndGet();
 

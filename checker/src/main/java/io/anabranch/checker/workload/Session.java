@@ -128,7 +128,7 @@ public final class Session implements AutoCloseable {
       return new Event.Attempt(number, Span.since(start), Event.Outcome.ACKNOWLEDGED, null);
     } catch (SQLException e) {
       Event.Outcome outcome = committing ? outcomeOf(e) : Event.Outcome.FAILED;
-      return new Event.Attempt(number, Span.since(start), outcome, recover(e));
+      return new Event.Attempt(number, failedSince(start), outcome, recover(e));
     }
   }
 

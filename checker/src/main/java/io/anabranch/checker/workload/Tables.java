@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * The workload's two tables and all the SQL on them. The prefix keeps runs on one cluster apart.
  */
-record Tables(String prefix, int accounts, boolean large) {
+record Tables(String prefix, int accounts, boolean large, boolean bulk) {
   /** The last accounts are kept for clients that would otherwise block the rest. */
   static final int RESERVED = 32;
 
@@ -106,6 +106,7 @@ record Tables(String prefix, int accounts, boolean large) {
         rekeys
             ? key("entries", to.rekeyed() ? "write_id, amount, account" : "account, write_id")
             : "";
+    String width = next % 2 == 0 ? "integer" : "bigint";
     String check = "@accounts_" + next;
     String exchange =
         Stream.of(
@@ -120,7 +121,7 @@ record Tables(String prefix, int accounts, boolean large) {
                 .formatted(
                     old,
                     stamp(ACCOUNT_BASIS, next),
-                    next % 2 == 0 ? "integer" : "bigint",
+                    width,
                     renames ? "@draft" : check,
                     next,
                     rewrite + accountsKey),
@@ -129,7 +130,10 @@ record Tables(String prefix, int accounts, boolean large) {
                 .formatted(old, stamp("amount", next), next, next, entriesKey),
             "CREATE UNIQUE INDEX IF NOT EXISTS @by_amount_%d ON @accounts (amount, %s, account)"
                 .formatted(next, next % 2 == 0 ? "version" : "balance"),
-            "DROP INDEX IF EXISTS @by_amount_%d".formatted(old))
+            "DROP INDEX IF EXISTS @by_amount_%d".formatted(old),
+            // Large commits and slow COPYs then cross the swap of their own tables.
+            bulk ? "ALTER TABLE @bulk ALTER last TYPE " + width : "",
+            bulk ? "ALTER TABLE @loads ALTER number TYPE " + width : "")
         .filter(sql -> !sql.isEmpty())
         .map(this::named)
         .toList();

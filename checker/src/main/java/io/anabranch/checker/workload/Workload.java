@@ -51,7 +51,7 @@ public final class Workload implements AutoCloseable {
       throws SQLException {
     this.tool = tool;
     this.history = history;
-    tables = new Tables(prefix, ACCOUNTS, load.large());
+    tables = new Tables(prefix, ACCOUNTS, load.large(), load.bulk());
     var commands = new Commands(tool, history);
     url = commands.url(Event.PRODUCTION);
     int shards;
