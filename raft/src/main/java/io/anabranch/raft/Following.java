@@ -25,6 +25,7 @@ final class Following {
   private long reported;
   private long leaderCommit;
   private boolean beyondLog;
+  private boolean outranked;
   private int silentTicks;
 
   Following(Replica replica, NodeId leader) {
@@ -36,6 +37,16 @@ final class Following {
   /** Returns whether the entries that this replica lacks are gone from the leader's log. */
   boolean beyondLog() {
     return beyondLog;
+  }
+
+  /** Returns whether the leader knows of a follower that would make a better successor. */
+  boolean outranked() {
+    return outranked;
+  }
+
+  /** Says that a rival has stood with a shorter log, so waiting for it is no use. */
+  void rivalIsBehind() {
+    outranked = false;
   }
 
   long leaderCommit() {
@@ -57,6 +68,7 @@ final class Following {
 
   void append(Append message) {
     silentTicks = 0;
+    outranked = message.outranked();
     serial = Math.max(serial, message.serial());
     leaderCommit = Math.max(leaderCommit, message.commit());
     Position previous = message.previous();
@@ -128,7 +140,6 @@ final class Following {
             held,
             reported,
             replica.applier.appliedIndex(),
-            replica.fitness(),
-            replica.cold()));
+            replica.condition()));
   }
 }

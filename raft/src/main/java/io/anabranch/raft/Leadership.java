@@ -22,6 +22,7 @@ final class Leadership {
   private final Replica replica;
   private final RaftLog log;
   private final Applier<?> applier;
+  private final List<NodeId> peers;
   private final List<Pipeline> pipelines;
   private final Handover handover;
   private final long firstIndex;
@@ -38,8 +39,8 @@ final class Leadership {
     applier = replica.applier;
     firstIndex = log.last().index() + 1;
     nextIndex = firstIndex + 1;
-    pipelines =
-        replica.config.peers().stream().map(peer -> new Pipeline(replica, this, peer)).toList();
+    peers = replica.config.peers();
+    pipelines = peers.stream().map(peer -> new Pipeline(replica, this, peer)).toList();
     handover = new Handover(replica, this, pipelines);
   }
 
@@ -111,12 +112,12 @@ final class Leadership {
   }
 
   void answered(NodeId peer, Consumer<Pipeline> answer) {
-    for (Pipeline pipeline : pipelines) {
-      if (pipeline.peer.equals(peer)) {
-        answer.accept(pipeline);
-      }
-    }
+    answer.accept(pipeline(peer));
     advance();
+  }
+
+  Pipeline pipeline(NodeId peer) {
+    return pipelines.get(peers.indexOf(peer));
   }
 
   void advance() {

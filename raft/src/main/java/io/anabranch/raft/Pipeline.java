@@ -3,6 +3,7 @@ package io.anabranch.raft;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Accepted;
 import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.log.Entry;
@@ -28,8 +29,8 @@ final class Pipeline {
   private long answeredSerial;
   private long rewoundAtSerial;
   private long applied;
-  private Fitness fitness = Fitness.NEEDS_SNAPSHOT;
-  private boolean cold;
+  private Condition condition = new Condition(Fitness.NEEDS_SNAPSHOT, false, 0);
+  private boolean outranked;
   private boolean probing;
   private boolean reading;
   private int silentTicks;
@@ -51,16 +52,16 @@ final class Pipeline {
     return answeredSerial;
   }
 
-  long applied() {
-    return applied;
-  }
-
   Fitness fitness() {
-    return fitness;
+    return condition.fitness();
   }
 
-  boolean cold() {
-    return cold;
+  PlacementPolicy.Follower describe() {
+    return new PlacementPolicy.Follower(peer, condition, match, applied);
+  }
+
+  void outranked(boolean byAnother) {
+    outranked = byAnother;
   }
 
   boolean heardWithin(int ticks) {
@@ -135,7 +136,8 @@ final class Pipeline {
             log.terms().at(sent),
             entries,
             replica.commitIndex(),
-            sent == log.oldestIndex()));
+            sent == log.oldestIndex(),
+            outranked));
     idleTicks = 0;
     if (!entries.isEmpty()) {
       sent += entries.size();
@@ -149,8 +151,7 @@ final class Pipeline {
       return;
     }
     applied = answer.applied();
-    fitness = answer.fitness();
-    cold = answer.cold();
+    condition = answer.condition();
     match = Math.max(match, answer.synced());
     sent = Math.max(sent, answer.held());
     probing = false;

@@ -43,6 +43,14 @@ sealed interface RaftMessage extends Message {
     CANNOT_WRITE
   }
 
+  /**
+   * What a replica says of itself, from which the lead is placed.
+   *
+   * @param cold it is still {@linkplain RaftGroup#coldUntil getting ready} to lead at full speed
+   * @param unfinishedWork see {@link StateMachine#unfinishedWork}
+   */
+  record Condition(Fitness fitness, boolean cold, int unfinishedWork) {}
+
   /** The rounds of an election. */
   enum Round {
     /** Would you vote for me? Changes nobody's term. */
@@ -60,19 +68,23 @@ sealed interface RaftMessage extends Message {
    *
    * @param serial rises with each message, so that an answer shows how recent it is
    * @param oldest the leader has no entries before these, so a mismatch calls for a snapshot
+   * @param outranked another follower would make a better leader, and should stand first
    */
   record Append(
-      long term, long serial, Position previous, List<Entry> entries, long commit, boolean oldest)
+      long term,
+      long serial,
+      Position previous,
+      List<Entry> entries,
+      long commit,
+      boolean oldest,
+      boolean outranked)
       implements InTerm {}
 
   /**
    * The follower's log matches the leader's through {@code held}, and durably through {@code
    * synced}.
-   *
-   * @param cold it is still {@linkplain RaftGroup#coldUntil getting ready} to lead at full speed
    */
-  record Accepted(
-      long term, long serial, long held, long synced, long applied, Fitness fitness, boolean cold)
+  record Accepted(long term, long serial, long held, long synced, long applied, Condition condition)
       implements InTerm {}
 
   /** The follower lacks the previous entry. Its log may match through {@code hint}. */

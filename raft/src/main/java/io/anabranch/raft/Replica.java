@@ -6,6 +6,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.raft.RaftMessage.Accepted;
 import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.RaftMessage.Goodbye;
 import io.anabranch.raft.RaftMessage.HoldToken;
@@ -217,6 +218,9 @@ final class Replica {
     }
     if (!preVote && request.term() > term()) {
       enterTerm(request.term(), null);
+    }
+    if (following != null && !request.last().reaches(log.last())) {
+      following.rivalIsBehind();
     }
     NodeId votedFor = log.ballot().votedFor();
     boolean worthy = request.last().reaches(log.last()) && admission.mayVoteFor(request.last());
@@ -449,8 +453,8 @@ final class Replica {
     warmth = warm;
   }
 
-  boolean cold() {
-    return !warmth.isDone();
+  Condition condition() {
+    return new Condition(fitness(), !warmth.isDone(), machine.unfinishedWork());
   }
 
   /** Returns the ticks for which this replica lets better candidates go first. */
@@ -458,7 +462,10 @@ final class Replica {
     if (fitness() != Fitness.READY) {
       return Ticks.UNFIT_DELAY;
     }
-    return cold() ? Ticks.COLD_DELAY : 0;
+    if (following != null && following.outranked()) {
+      return Ticks.OUTRANKED_DELAY;
+    }
+    return warmth.isDone() ? 0 : Ticks.COLD_DELAY;
   }
 
   private void successorSettled() {

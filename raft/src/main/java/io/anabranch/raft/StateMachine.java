@@ -19,10 +19,17 @@ public interface StateMachine<R> {
   enum HandoverCause {
     /** The preferred leader is back, and can as well take over later. */
     PREFERENCE,
+    /** A peer has less {@linkplain #unfinishedWork unfinished work}. */
+    UNFINISHED_WORK,
     /** {@link RaftGroup#handOver} was called, as at a clean stop. */
     REQUEST,
     /** This replica cannot apply or write, or soon will not. It waits a tick at most. */
-    TROUBLE
+    TROUBLE;
+
+    /** Returns whether the state machine may decline. It is then asked again a little later. */
+    public boolean canWait() {
+      return this != REQUEST && this != TROUBLE;
+    }
   }
 
   /** Returns the index of the last command applied, or 0. Read at open and after an install. */
@@ -59,7 +66,8 @@ public interface StateMachine<R> {
 
   /**
    * Counts the pieces of background work, such as a build or a copy, that clients wait for and that
-   * this replica has yet to finish. The lead goes to a replica with fewer. Any thread, and often.
+   * this replica has yet to finish. The lead goes to a replica with fewer. A piece should count
+   * from the moment that the command which asks for it is applied. Any thread, and often.
    */
   default int unfinishedWork() {
     return 0;

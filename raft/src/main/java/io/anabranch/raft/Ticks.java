@@ -22,6 +22,9 @@ final class Ticks {
   /** Lets every fit replica time out before one that could only hand over. */
   static final int UNFIT_DELAY = 6;
 
+  /** Lets a better follower time out first, wherever in the spread the two fall. */
+  static final int OUTRANKED_DELAY = ELECTION_SPREAD + 1;
+
   /** Short, since both followers may be cold. */
   static final int COLD_DELAY = 2;
 
@@ -29,6 +32,8 @@ final class Ticks {
 
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
   static final int HANDOVER = 4;
+
+  static final int AFTER_FAILED_HANDOVER = 2 * SECOND;
 
   /** How long a leader may be unable to apply before it hands over. */
   static final int STALL = 2;

@@ -10,6 +10,8 @@ public enum Canvass {
   VOTE,
   /** Tells a rival that it has lost. */
   APPEND,
+  /** Invites a successor to stand. */
+  TAKE_OVER,
   OTHER;
 
   public static Canvass of(Message message) {
@@ -18,6 +20,7 @@ public enum Canvass {
           request.round() == Round.PRE_VOTE ? PRE_VOTE_REQUEST : VOTE_REQUEST;
       case RaftMessage.Vote vote when vote.round() == Round.VOTE -> VOTE;
       case RaftMessage.Append _ -> APPEND;
+      case RaftMessage.TakeOver _ -> TAKE_OVER;
       default -> OTHER;
     };
   }

@@ -57,6 +57,9 @@ public final class Succession {
 
   /** Saves what is open, or returns false if the handover is not worth the pause. */
   public CompletableFuture<Boolean> prepare(HandoverCause cause) {
+    if (cause.canWait() && (isHeavy(behind()) || replaying())) {
+      return CompletableFuture.completedFuture(false);
+    }
     long deadlineNanos = term.nanos() + HEAVY_PATIENCE.toNanos();
     return cause == HandoverCause.TROUBLE
         ? prepare(cause, deadlineNanos)
@@ -83,12 +86,10 @@ public final class Succession {
   }
 
   private CompletableFuture<Boolean> prepare(HandoverCause cause, long deadlineNanos) {
-    List<ShardTransaction> all = transactions.all();
-    List<ShardTransaction> behind = all.stream().filter(saves::isBehind).toList();
-    boolean heavy =
-        behind.stream().mapToLong(transaction -> transaction.memory().used()).sum() > QUICK_WEIGHT;
-    boolean replaying = all.stream().anyMatch(Succession::wouldStartOver);
-    if ((heavy || replaying) && cause == HandoverCause.PREFERENCE) {
+    List<ShardTransaction> behind = behind();
+    boolean heavy = isHeavy(behind);
+    boolean replaying = replaying();
+    if ((heavy || replaying) && cause.canWait()) {
       return CompletableFuture.completedFuture(false);
     }
     if ((heavy || replaying)
@@ -106,9 +107,22 @@ public final class Succession {
         .settled()
         .thenApply(_ -> {
           leavingTicks = LEAVING_TICKS;
-          transactions.all().stream().filter(saves::isBehind).forEach(saves::save);
+          behind().forEach(saves::save);
           return true;
         });
+  }
+
+  private List<ShardTransaction> behind() {
+    return transactions.all().stream().filter(saves::isBehind).toList();
+  }
+
+  private static boolean isHeavy(List<ShardTransaction> unsaved) {
+    return unsaved.stream().mapToLong(transaction -> transaction.memory().used()).sum()
+        > QUICK_WEIGHT;
+  }
+
+  private boolean replaying() {
+    return transactions.all().stream().anyMatch(Succession::wouldStartOver);
   }
 
   /** No copy holds a translation or a statement that is under way, and a large one is long. */

@@ -70,7 +70,7 @@ class ForgottenVoteSimulationTest {
           yield withinAnElection();
         }
         case APPEND -> to.equals(voter.id) ? Duration.ZERO : NEVER;
-        case OTHER -> Duration.ZERO;
+        case TAKE_OVER, OTHER -> Duration.ZERO;
       };
     }
 

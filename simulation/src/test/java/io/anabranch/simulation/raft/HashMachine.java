@@ -225,6 +225,11 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
+  public int unfinishedWork() {
+    return member.unfinishedWork;
+  }
+
+  @Override
   public boolean shortOfDisk() {
     return member.shortOfDisk;
   }

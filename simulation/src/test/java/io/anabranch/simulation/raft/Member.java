@@ -45,6 +45,7 @@ final class Member {
   Damage damage = Damage.NONE;
   int checkpoints;
   boolean shortOfDisk;
+  int unfinishedWork;
   boolean writing = true;
   boolean needsInstall;
   boolean stoppedCleanly;

@@ -1,0 +1,213 @@
+package io.anabranch.raft;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftMessage.Condition;
+import io.anabranch.raft.RaftMessage.Fitness;
+import io.anabranch.raft.StateMachine.HandoverCause;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for one term, whether the lead should move and where to. It sees the group once a tick,
+ * and has no clock and no effects.
+ *
+ * <p>A move that can wait never goes to a replica that is worse in any respect, so no two reasons
+ * pass the lead back and forth.
+ */
+final class PlacementPolicy {
+  /** Why the lead should move, most urgent first. */
+  enum Reason {
+    /** The leader cannot apply or write, and a peer can. */
+    CANNOT_WORK(HandoverCause.TROUBLE, 1),
+    /**
+     * By the time that this is acted on, a heartbeat has asked whether the peer's disk is sound.
+     */
+    BAD_DISK(HandoverCause.TROUBLE, Ticks.HEARTBEAT + 2),
+    /** Replicas that finish within a moment of each other are not worth a handover. */
+    UNFINISHED_WORK(HandoverCause.UNFINISHED_WORK, Ticks.HEARTBEAT + 2),
+    BALANCE(HandoverCause.PREFERENCE, Ticks.PREFERRED_STEADY),
+    /** The policy never finds this reason itself, and only picks the successor. */
+    REQUEST(HandoverCause.REQUEST, Integer.MAX_VALUE);
+
+    final HandoverCause cause;
+
+    /** For how many ticks in a row the reason must hold. */
+    final int steadyTicks;
+
+    Reason(HandoverCause cause, int steadyTicks) {
+      this.cause = cause;
+      this.steadyTicks = steadyTicks;
+    }
+  }
+
+  /**
+   * The leader as it sees itself.
+   *
+   * @param applying the applied index, counting a batch that is on its way
+   * @param lending a peer is copying its snapshot, which a handover would make start over
+   */
+  record Leader(
+      Condition condition,
+      boolean serving,
+      long applied,
+      long applying,
+      long commit,
+      long last,
+      boolean lending) {}
+
+  /** A follower that is alive and taking entries, as it last described itself. */
+  record Follower(NodeId id, Condition condition, long match, long applied) {}
+
+  record View(Leader leader, List<Follower> followers) {}
+
+  /** A log may end in entries that only open a term, and that nobody applies. */
+  private static final int NEAR_THE_END = 16;
+
+  private final @Nullable NodeId preferred;
+  private final Map<Reason, Integer> heldTicks = new EnumMap<>(Reason.class);
+  private int troubledTicks;
+  private int restTicks;
+  private long commitAtLastTick;
+  private int workAtLastTick;
+
+  /** A follower that has not applied this far has not heard of the leader's newest work. */
+  private long workKnownAt;
+
+  PlacementPolicy(@Nullable NodeId preferred) {
+    this.preferred = preferred;
+  }
+
+  /** Returns the reason for which to start a handover now, if there is one. */
+  Optional<Reason> tick(View view) {
+    Leader leader = view.leader();
+    troubledTicks =
+        applies(leader.condition().fitness()) && leader.serving() ? 0 : troubledTicks + 1;
+    restTicks = Math.max(0, restTicks - 1);
+    if (leader.condition().unfinishedWork() > workAtLastTick) {
+      workKnownAt = leader.applying();
+    }
+    workAtLastTick = leader.condition().unfinishedWork();
+    Reason due = null;
+    for (Reason reason : Reason.values()) {
+      boolean holds = view.followers().stream().anyMatch(peer -> favours(reason, leader, peer));
+      int held = holds ? heldTicks.getOrDefault(reason, 0) + 1 : 0;
+      heldTicks.put(reason, reason == Reason.REQUEST ? 0 : held);
+      if (due == null && held >= reason.steadyTicks && isDue(reason, view)) {
+        due = reason;
+      }
+    }
+    commitAtLastTick = leader.commit();
+    return Optional.ofNullable(due);
+  }
+
+  /** Returns the best of the followers that the reason allows. */
+  Optional<NodeId> successor(Reason reason, View view) {
+    Leader leader = view.leader();
+    return view.followers().stream()
+        .filter(peer -> favours(reason, leader, peer) && !waitsForWarmth(reason, leader, peer))
+        .min(
+            Comparator.<Follower, Fitness>comparing(peer -> peer.condition().fitness())
+                .thenComparing(peer -> !keepsUp(leader, peer))
+                .thenComparing(peer -> peer.condition().cold())
+                .thenComparingInt(peer -> peer.condition().unfinishedWork())
+                .thenComparing(peer -> !peer.id().equals(preferred))
+                .thenComparingLong(peer -> -peer.match()))
+        .map(Follower::id);
+  }
+
+  /** Returns whether a follower should let another stand first, if the leader is lost. */
+  boolean outranked(Follower follower, View view) {
+    return view.followers().stream()
+        .anyMatch(other ->
+            isSound(view.leader(), other)
+                && !other.condition().cold()
+                && other.applied() >= workKnownAt
+                && other.condition().unfinishedWork() < follower.condition().unfinishedWork());
+  }
+
+  /** Returns whether the leader has been unable to serve for too long to wait for its applying. */
+  boolean troubled() {
+    return troubledTicks >= Ticks.STALL;
+  }
+
+  /** Says that the state machine is being asked. If it declines, every reason must hold anew. */
+  void asked() {
+    heldTicks.clear();
+  }
+
+  /** Says that a successor did not take over. Writes waited for it, so the next try can wait. */
+  void failed() {
+    heldTicks.clear();
+    restTicks = Ticks.AFTER_FAILED_HANDOVER;
+  }
+
+  private boolean isDue(Reason reason, View view) {
+    boolean mayWait = reason.cause.canWait();
+    return !(mayWait && restTicks > 0)
+        && !(reason == Reason.BALANCE && view.leader().lending())
+        && successor(reason, view).isPresent();
+  }
+
+  private boolean favours(Reason reason, Leader leader, Follower peer) {
+    Condition own = leader.condition();
+    Condition other = peer.condition();
+    return switch (reason) {
+      case CANNOT_WORK -> troubled() && doesBetter(leader, peer);
+      case BAD_DISK ->
+          (own.fitness() == Fitness.SHORT_OF_DISK || own.fitness() == Fitness.DAMAGED)
+              && isSound(leader, peer);
+      case UNFINISHED_WORK ->
+          isSound(leader, peer)
+              && peer.applied() >= workKnownAt
+              && other.unfinishedWork() < own.unfinishedWork();
+      // Work may go faster on a leader, so equal counts do not make two replicas equal.
+      case BALANCE ->
+          peer.id().equals(preferred)
+              && isSound(leader, peer)
+              && own.unfinishedWork() == 0
+              && other.unfinishedWork() == 0;
+      case REQUEST -> true;
+    };
+  }
+
+  /** A cold replica would hold writes for longer than is promised, and it is soon warm. */
+  private static boolean waitsForWarmth(Reason reason, Leader leader, Follower peer) {
+    return reason.cause.canWait()
+        && peer.condition().cold()
+        && (reason == Reason.BALANCE || !leader.condition().cold());
+  }
+
+  /**
+   * A peer that is not stalled may just not have reached the command that stalls this leader. One
+   * that is less fit, such as a predecessor with a full disk, would only hand over again. So would
+   * one that is replaying the same backlog, and is only a little further.
+   */
+  private static boolean doesBetter(Leader leader, Follower peer) {
+    Fitness own = leader.condition().fitness();
+    Fitness other = peer.condition().fitness();
+    if (own.compareTo(Fitness.STALLED) > 0) {
+      return other.compareTo(own) < 0;
+    }
+    return applies(other)
+        && other.compareTo(own) <= 0
+        && peer.applied() > leader.applied()
+        && (own == Fitness.STALLED || peer.applied() >= leader.last() - NEAR_THE_END);
+  }
+
+  private static boolean applies(Fitness fitness) {
+    return fitness.compareTo(Fitness.STALLED) < 0;
+  }
+
+  private boolean isSound(Leader leader, Follower peer) {
+    return peer.condition().fitness() == Fitness.READY && keepsUp(leader, peer);
+  }
+
+  private boolean keepsUp(Leader leader, Follower peer) {
+    return peer.match() >= commitAtLastTick - Applier.SMALL_BACKLOG
+        && peer.applied() >= leader.applied() - Applier.SMALL_BACKLOG;
+  }
+}

@@ -1,0 +1,139 @@
+package io.anabranch.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.net.NodeId;
+import io.anabranch.raft.PlacementPolicy.Follower;
+import io.anabranch.raft.PlacementPolicy.Leader;
+import io.anabranch.raft.PlacementPolicy.Reason;
+import io.anabranch.raft.PlacementPolicy.View;
+import io.anabranch.raft.RaftMessage.Condition;
+import io.anabranch.raft.RaftMessage.Fitness;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class PlacementPolicyTest {
+  private static final NodeId PREFERRED = new NodeId("preferred");
+  private static final NodeId OTHER = new NodeId("other");
+  private static final long INDEX = 50_000;
+  private static final int FOR_EVER = 600 * Ticks.SECOND;
+
+  private record Move(Reason reason, NodeId to, int ticks) {}
+
+  /** A replica's state, which starts as that of a sound one. */
+  private static final class State {
+    Fitness fitness = Fitness.READY;
+    boolean cold;
+    int work;
+    long applied = INDEX;
+
+    Condition condition() {
+      return new Condition(fitness, cold, work);
+    }
+
+    Follower as(NodeId id) {
+      return new Follower(id, condition(), INDEX, applied);
+    }
+  }
+
+  private final State leader = new State();
+  private final State preferred = new State();
+  private final State other = new State();
+  private final PlacementPolicy policy = new PlacementPolicy(PREFERRED);
+
+  @Test
+  void returnsToThePreferredReplicaOnceItHasBeenSteady() {
+    assertThat(nextMove()).hasValue(new Move(Reason.BALANCE, PREFERRED, Ticks.PREFERRED_STEADY));
+  }
+
+  @Test
+  void movesWithinAFewTicksToLessWork() {
+    leader.work = 2;
+    preferred.work = 1;
+    assertThat(nextMove()).hasValue(new Move(Reason.UNFINISHED_WORK, OTHER, 4));
+  }
+
+  @Test
+  void staysWhileThePreferredReplicaHasMoreWorkOrAsMuch() {
+    preferred.work = 1;
+    other.work = 1;
+    assertThat(nextMove()).isEmpty();
+    leader.work = 1;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
+  void aFollowerThatHasNotHeardOfTheWorkHasNotFinishedIt() {
+    leader.work = 1;
+    preferred.work = 1;
+    other.applied = INDEX - 1;
+    assertThat(nextMove()).isEmpty();
+    other.applied = INDEX;
+    assertThat(nextMove().map(Move::to)).hasValue(OTHER);
+  }
+
+  @Test
+  void lessWorkDoesNotMakeUpForBeingUnfitOrCold() {
+    leader.work = 1;
+    preferred.fitness = Fitness.SHORT_OF_DISK;
+    other.cold = true;
+    assertThat(nextMove()).isEmpty();
+    leader.cold = true;
+    assertThat(nextMove().map(Move::to)).hasValue(OTHER);
+  }
+
+  @Test
+  void aStalledLeaderLeavesForAnyPeerThatIsFurther() {
+    leader.fitness = Fitness.STALLED;
+    leader.applied = INDEX - 1;
+    preferred.fitness = Fitness.STALLED;
+    other.cold = true;
+    other.work = 3;
+    assertThat(nextMove()).hasValue(new Move(Reason.CANNOT_WORK, OTHER, Ticks.STALL));
+  }
+
+  @Test
+  void aFailedHandoverDelaysOnlyTheMovesThatCanWait() {
+    leader.work = 1;
+    policy.failed();
+    assertThat(nextMove().map(Move::ticks)).hasValue(Ticks.AFTER_FAILED_HANDOVER);
+    policy.failed();
+    leader.fitness = Fitness.SHORT_OF_DISK;
+    assertThat(nextMove()).hasValue(new Move(Reason.BAD_DISK, PREFERRED, 4));
+  }
+
+  @Test
+  void aRequestPassesOverThePreferredReplicaForLessWork() {
+    assertThat(policy.successor(Reason.REQUEST, view())).hasValue(PREFERRED);
+    preferred.work = 1;
+    assertThat(policy.successor(Reason.REQUEST, view())).hasValue(OTHER);
+  }
+
+  @Test
+  void equalFollowersBothStandAtOnce() {
+    preferred.work = 1;
+    assertThat(policy.outranked(preferred.as(PREFERRED), view())).isTrue();
+    assertThat(policy.outranked(other.as(OTHER), view())).isFalse();
+    other.work = 1;
+    assertThat(policy.outranked(preferred.as(PREFERRED), view())).isFalse();
+  }
+
+  private Optional<Move> nextMove() {
+    for (int ticks = 1; ticks <= FOR_EVER; ticks++) {
+      Optional<Reason> reason = policy.tick(view());
+      if (reason.isPresent()) {
+        policy.asked();
+        return Optional.of(
+            new Move(reason.get(), policy.successor(reason.get(), view()).orElseThrow(), ticks));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private View view() {
+    return new View(
+        new Leader(leader.condition(), true, leader.applied, leader.applied, INDEX, INDEX, false),
+        List.of(preferred.as(PREFERRED), other.as(OTHER)));
+  }
+}

@@ -1,0 +1,105 @@
+package io.anabranch.simulation.raft;
+
+import io.anabranch.raft.Canvass;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+/** Where the lead goes when replicas differ, and what a crash on the way costs. */
+class PlacementSimulationTest {
+  @Test
+  void theLeadGoesToTheFirstToFinishAndStaysThere() {
+    Group.run(
+        3,
+        group -> {
+          Member first = group.world.pick(group.others(busyLeader(group)));
+          first.unfinishedWork = 0;
+          within(group, Duration.ofMillis(500), first);
+          keepsLeading(group, first, Duration.ofSeconds(15));
+          group.members.forEach(member -> member.unfinishedWork = 0);
+          for (Member preferred : group.members.stream().filter(Member::preferred).toList()) {
+            within(group, Duration.ofSeconds(11), preferred);
+          }
+          group.converges();
+        });
+  }
+
+  @Test
+  void theFollowerWithLessWorkReplacesALostLeader() {
+    Group.run(
+        3,
+        group -> {
+          Member lost = busyLeader(group);
+          List<Member> followers = group.others(lost);
+          lost.unfinishedWork = 0;
+          followers.getLast().unfinishedWork = 0;
+          group.members.forEach(member -> member.writing = false);
+          group.director.sleep(Duration.ofMillis(500));
+          lost.process.pause(Duration.ofSeconds(2));
+          group.until("another leads", () -> followers.stream().anyMatch(Member::leads));
+          group.world.check(followers.getLast().leads(), "the one with less work is elected");
+        });
+  }
+
+  @Test
+  void aCrashInMidHandoverCostsOnlyTime() {
+    Group.run(
+        3,
+        group -> {
+          Member old = busyLeader(group);
+          Member successor = group.world.pick(group.others(old));
+          Member victim = group.world.pick(List.of(old, old, successor));
+          Canvass step =
+              group.world.pick(List.of(Canvass.TAKE_OVER, Canvass.VOTE_REQUEST, Canvass.VOTE));
+          var struck = new AtomicBoolean();
+          group.network.makeLate((_, _, message) -> {
+            if (Canvass.of(message) == step && !struck.getAndSet(true)) {
+              group.world.count("crash at " + step);
+              if (group.world.chance(0.5)) {
+                victim.process.crash();
+              } else {
+                group.world.after(
+                    group.world.between(Duration.ofNanos(1000), Duration.ofMillis(5)),
+                    victim.process::crash);
+              }
+            }
+            return Duration.ZERO;
+          });
+          successor.unfinishedWork = 0;
+          group.until("the handover starts", struck::get);
+          group.takesWrites();
+          group.until("the lead still arrives", successor::leads);
+          group.converges();
+        },
+        "crash at TAKE_OVER",
+        "crash at VOTE_REQUEST",
+        "crash at VOTE");
+  }
+
+  /** Gives every replica one piece of work, and returns the leader once the group is calm. */
+  private static Member busyLeader(Group group) {
+    for (Member member : group.members) {
+      member.process.stallWithChance(0);
+      member.unfinishedWork = 1;
+    }
+    group.director.sleep(Duration.ofSeconds(3));
+    return group.leader();
+  }
+
+  private static void within(Group group, Duration limit, Member member) {
+    long start = group.world.nanos();
+    group.until("the lead moves", member::leads);
+    Duration taken = Duration.ofNanos(group.world.nanos() - start);
+    group.world.check(taken.compareTo(limit) <= 0, "the lead moves in time", member.id, taken);
+  }
+
+  private static void keepsLeading(Group group, Member member, Duration time) {
+    long term = member.machine.group().status().term();
+    group.director.sleep(time);
+    group.world.check(
+        member.leads() && member.machine.group().status().term() == term,
+        "the lead stays",
+        member.machine.group().status());
+  }
+}
