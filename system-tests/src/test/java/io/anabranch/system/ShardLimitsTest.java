@@ -52,12 +52,16 @@ class ShardLimitsTest {
 
   @Test
   void aLargeStatementThatFailsAtItsLastRowLeavesNothing() throws SQLException {
-    assertThat(
-            stateOf(() ->
-                cluster.execute(
-                    PRODUCTION, "UPDATE t SET memo = 'new', n = 1 / (id - " + (ROWS - 1) + ")")))
-        .isEqualTo("22012");
+    assertLeavesNothing("22012", "UPDATE t SET memo = 'new', n = 1 / (id - " + (ROWS - 1) + ")");
+  }
 
+  @Test
+  void aStatementThatReturnsMoreThanTheLimitLeavesNothing() throws SQLException {
+    assertLeavesNothing("54000", "UPDATE t SET memo = repeat('x', 100000) RETURNING memo");
+  }
+
+  private static void assertLeavesNothing(String state, String statement) throws SQLException {
+    assertThat(stateOf(() -> cluster.execute(PRODUCTION, statement))).isEqualTo(state);
     assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE memo = 'memo'"))
         .containsExactly("" + ROWS);
     assertThat(cluster.query(PRODUCTION, "SELECT id FROM t WHERE id = 0 FOR UPDATE NOWAIT"))

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,16 @@ public final class Execution implements AutoCloseable {
       readPoint.close();
     }
     memory.close();
+  }
+
+  /**
+   * Makes sure that the reads still to come will find the planned schema. Once a row has gone to
+   * the client, the statement can no longer be planned again.
+   */
+  public void requireSchemaForLaterReads() {
+    if (reads != null && session.isolation().transactionPoint() == null) {
+      session.isolation().requireSchema(Objects.requireNonNull(readPoint()), reads.schemaVersion());
+    }
   }
 
   /** Returns the instant to read as of, or null if the statement's only read may choose one. */

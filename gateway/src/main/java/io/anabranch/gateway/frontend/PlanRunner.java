@@ -125,10 +125,12 @@ final class PlanRunner {
                       return row;
                     })
                 .prefetched();
-      } else if (alone) {
-        // Whatever can fail must fail before the commit.
+        execution.requireSchemaForLaterReads();
+      }
+      if (alone && plan.effect() != Planned.Effect.READS) {
+        // Whatever can fail must fail before the commit, and the commit before any row is sent.
         rows =
-            reshaped
+            reshaped || !plan.writes()
                 ? Sorter.sort(
                     execution,
                     rows,

@@ -162,7 +162,7 @@ final class GatewayTerms {
   private Expr subquery(Term.Subquery subquery) {
     Names inner = names.inner();
     QueryPlan plan = QueryPlanner.plan(subquery.query(), inner, List.of());
-    names.planning.repeatsReads |= inner.isCorrelated();
+    names.planning.readsAgainOrLate |= inner.isCorrelated();
     if (subquery.use() != Term.Subquery.Use.EXISTS && plan.columns().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }

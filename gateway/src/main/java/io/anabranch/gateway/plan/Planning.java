@@ -27,10 +27,10 @@ final class Planning {
   final List<String> steps = new ArrayList<>();
   private final Set<QueryPlan> commonsRead = Sets.newIdentityHashSet();
 
-  /** The accesses that read without locks, and whether one of them may run more than once. */
+  /** The accesses that read without locks, and whether one of them may run again or late. */
   final List<Access> plainReads = new ArrayList<>();
 
-  boolean repeatsReads;
+  boolean readsAgainOrLate;
   int tableReads;
   boolean locks;
   boolean readsCatalogs;
@@ -49,7 +49,7 @@ final class Planning {
 
   /** Returns the command, made to read as of one instant if it goes to the shards repeatedly. */
   Planned.Command atOneInstant(Planned.Command command) {
-    if (plainReads.size() < (repeatsReads ? 1 : 2)) {
+    if (plainReads.size() < (readsAgainOrLate ? 1 : 2)) {
       return command;
     }
     var reads = new ReadSet(schema.version(), List.copyOf(plainReads));
@@ -60,7 +60,7 @@ final class Planning {
   }
 
   void reads(QueryPlan common) {
-    repeatsReads |= !commonsRead.add(common);
+    readsAgainOrLate |= !commonsRead.add(common);
   }
 
   Binder binder(Scope scope) {

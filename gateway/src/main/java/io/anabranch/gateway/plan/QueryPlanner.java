@@ -182,6 +182,8 @@ final class QueryPlanner {
             null,
             null,
             query.locking());
+    // A later part may begin to read after the first rows have gone to the client.
+    names.planning.readsAgainOrLate = true;
     QueryPlan united = plan(first, names.inner(), hints);
     Set<Integer> untyped = untypedOutputs(first);
     for (Query.Union union : query.unions()) {

@@ -54,6 +54,11 @@ public final class Isolation {
     return shards.readPoint(schemaVersion, needed, mayReadAny);
   }
 
+  /** Makes sure that no later read as of the point can find another schema. */
+  public void requireSchema(ReadPoint point, long schemaVersion) {
+    shards.requireSchema(point, schemaVersion);
+  }
+
   void requireWritable(String command) {
     if (isRepeatable()) {
       throw new SqlException(

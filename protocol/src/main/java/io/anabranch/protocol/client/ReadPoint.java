@@ -1,5 +1,7 @@
 package io.anabranch.protocol.client;
 
+import static java.util.concurrent.Future.State.SUCCESS;
+
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.StampRequests;
@@ -9,6 +11,7 @@ import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StampRequests.Stamp;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +33,7 @@ public final class ReadPoint implements AutoCloseable {
   private final ClusterClient cluster;
   private final SortedSet<Integer> shards;
   private final Map<Integer, CompletableFuture<Stamp>> confirmations = new TreeMap<>();
+  private final Set<Integer> read = new HashSet<>();
   private long stamp = ReadAt.NEWEST;
   private boolean oneShard;
   private boolean closed;
@@ -92,6 +96,7 @@ public final class ReadPoint implements AutoCloseable {
     if (!oneShard && confirmedStamp(shard) > stamp) {
       throw StampRequests.tooOld(shard);
     }
+    read.add(shard);
     return new ReadAt(stamp, oneShard);
   }
 
@@ -113,6 +118,33 @@ public final class ReadPoint implements AutoCloseable {
       }
     }
     return same;
+  }
+
+  /**
+   * Fails now, rather than at a later read, if a shard that is not read yet has another schema at
+   * this point. Each shard swaps at a stamp of its own, so the shards read so far prove nothing.
+   */
+  void requireSchema(DatabaseClient database, long schemaVersion) {
+    if (stamp == ReadAt.NEWEST) {
+      var request = new ReadStamp(database.id(), schemaVersion, null);
+      choose(cluster.await(cluster.router().call(shards.first(), request)).value());
+    }
+    var request = new Fence(database.id(), stamp, schemaVersion);
+    var fences = new TreeMap<Integer, CompletableFuture<Fenced>>();
+    for (int shard : shards) {
+      CompletableFuture<Stamp> confirmation = confirmations.get(shard);
+      if (!read.contains(shard) && (confirmation == null || confirmation.state() == SUCCESS)) {
+        fences.put(shard, cluster.router().call(shard, request));
+      }
+    }
+    fences.forEach((shard, fence) -> {
+      Schema other = cluster.await(fence).otherSchema();
+      if (other != null) {
+        throw other.version() > schemaVersion
+            ? new StaleSchemaException(database.learn(other))
+            : StampRequests.tooOld(shard);
+      }
+    });
   }
 
   /** Returns the stamp, and has all shards fence it now rather than each when its turn comes. */

@@ -96,6 +96,11 @@ public final class Session {
             cluster, needed, possible, _ -> new ReadStamp(database.id(), schemaVersion, null));
   }
 
+  /** Makes sure that no later read as of the point can find another schema. */
+  public void requireSchema(ReadPoint point, long schemaVersion) {
+    point.requireSchema(database, schemaVersion);
+  }
+
   /** Returns the whole database as it is now, for any number of statements to read. */
   public Snapshot snapshot() {
     for (int tries = 1; ; tries++) {

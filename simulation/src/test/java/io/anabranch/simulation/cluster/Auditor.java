@@ -27,7 +27,7 @@ final class Auditor {
         case 2 -> subqueries(sql, "(SELECT sum(balance) FROM accounts)");
         case 3 -> someEntries(sql);
         case 4 -> inTwoParts(sql);
-        case 5 -> lockAll(sql);
+        case 5 -> ledger.readInstant(sql, Ledger.allAccounts(), " FOR UPDATE");
         default -> ledger.readInstant(sql, Ledger.allAccounts());
       }
     } catch (SqlConnection.Failure e) {
@@ -41,17 +41,6 @@ final class Auditor {
   /** Leaves some shards out, which may be the only ones that know a commit's stamp. */
   private void someEntries(SqlConnection sql) {
     ledger.readInstant(sql, List.of(anyAccount(), anyAccount(), anyAccount()));
-  }
-
-  /** Like any holder of locks, it fails if a swap gives its table a new primary key. */
-  private void lockAll(SqlConnection sql) {
-    try {
-      ledger.readInstant(sql, Ledger.allAccounts(), " FOR UPDATE");
-    } catch (SqlConnection.Failure e) {
-      if (!e.getMessage().contains("its primary key changed")) {
-        throw e;
-      }
-    }
   }
 
   /** Reads one shard well before the others, whose stamps meanwhile stay behind. */

@@ -84,6 +84,17 @@ class SessionsAcrossSwapsTest {
         .containsExactly("1");
   }
 
+  @Test
+  void aQueryThatReadsItsTableAfterItsFirstRowIsPlannedAgainInTime() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection, "CREATE TABLE late (k int PRIMARY KEY)", "INSERT INTO late VALUES (1), (2)");
+      merge("later", "ALTER TABLE late ADD extra int DEFAULT 7");
+      assertThat(Sql.query(connection, "SELECT 0 UNION ALL SELECT k FROM late WHERE k = 2"))
+          .containsExactly("0", "2");
+    }
+  }
+
   /** In each case the gateway's cached schema would give an answer without asking any shard. */
   @Test
   void theFirstStatementAfterAMergeSeesTheNewSchema() throws Exception {
