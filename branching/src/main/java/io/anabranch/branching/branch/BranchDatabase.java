@@ -38,7 +38,7 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   }
 
   @Override
-  public int treesWritten(TableId table) {
+  public int rowCost(TableId table) {
     // One more tree lists the rows of production that the branch has replaced.
     int trees = branch.overlay().rows().placement(table).treeCount() + 1;
     return branch.pending() == null ? trees : 2 * trees;

@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.model.schema.Index;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.read.PlacedReader;
@@ -25,6 +26,9 @@ import java.util.Set;
 
 /** Production on one shard, as transactions see it. */
 record ProductionDatabase(ProductionTables tables) implements Database {
+  /** A shadow's unique index may hold duplicates, so each write searches it for two values. */
+  private static final int SEARCH_COST = 10;
+
   @Override
   public Schema schema() {
     return tables.current().schema();
@@ -41,7 +45,7 @@ record ProductionDatabase(ProductionTables tables) implements Database {
   }
 
   @Override
-  public int treesWritten(TableId table) {
+  public int rowCost(TableId table) {
     Placement present = tables.current().placement(table);
     ProductionTables.Shadow shadow = tables.shadow();
     if (shadow == null) {
@@ -49,8 +53,12 @@ record ProductionDatabase(ProductionTables tables) implements Database {
     }
     // A table that gets a new id is guessed to keep as many trees.
     Placement next = shadow.tables().placements().get(table);
-    return present.treeCount()
-        + (present.equals(next) ? 0 : Objects.requireNonNullElse(next, present).treeCount());
+    if (next == null || present.equals(next)) {
+      return present.treeCount() * (next == null ? 2 : 1);
+    }
+    long searched =
+        shadow.tables().schema().table(table).indexes().stream().filter(Index::unique).count();
+    return present.treeCount() + next.treeCount() + SEARCH_COST * (int) searched;
   }
 
   @Override

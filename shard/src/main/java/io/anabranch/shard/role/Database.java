@@ -19,8 +19,8 @@ public interface Database {
 
   TableReader table(TableId table, StoreReader store);
 
-  /** Returns about how many trees a commit writes for one row of a table, shadows included. */
-  int treesWritten(TableId table);
+  /** Returns the units of work of writing one row of a table: about one a tree, shadows included. */
+  int rowCost(TableId table);
 
   /** Returns a table as the pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);

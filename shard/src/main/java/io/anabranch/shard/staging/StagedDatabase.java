@@ -39,8 +39,8 @@ public record StagedDatabase(Database below, StagedWrites staged) implements Dat
   }
 
   @Override
-  public int treesWritten(TableId table) {
-    return below.treesWritten(table);
+  public int rowCost(TableId table) {
+    return below.rowCost(table);
   }
 
   @Override

@@ -91,7 +91,7 @@ public final class Drains {
     int trees =
         database == null
             ? 1
-            : staged.tables().stream().mapToInt(database::treesWritten).max().orElse(1);
+            : staged.tables().stream().mapToInt(database::rowCost).max().orElse(1);
     int cost = term.shard().stagingLimits().sliceCost();
     return new ShardCommand.Drain(
         id,

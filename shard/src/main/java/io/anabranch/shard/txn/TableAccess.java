@@ -47,7 +47,7 @@ public final class TableAccess {
     this.table = rules.table().id();
     this.term = term;
     this.committed = new CommittedRows(reader());
-    this.trees = term.database(transaction.database()).treesWritten(table);
+    this.trees = term.database(transaction.database()).rowCost(table);
     this.staged = stagedRows();
   }
 

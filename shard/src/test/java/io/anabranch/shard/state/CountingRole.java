@@ -79,7 +79,7 @@ final class CountingRole implements ShardRole, Database {
   }
 
   @Override
-  public int treesWritten(TableId table) {
+  public int rowCost(TableId table) {
     return 1;
   }
 
