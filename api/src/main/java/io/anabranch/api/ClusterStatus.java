@@ -47,6 +47,10 @@ public record ClusterStatus(List<Node> nodes) {
     }
   }
 
-  /** One replica on a node. A catalog node reports the catalog's group as shard 0. */
-  public record Replica(int shard, boolean leader) {}
+  /**
+   * One replica on a node. A catalog node reports the catalog's group as shard 0.
+   *
+   * @param settled whether it has nothing left to copy, build or delete
+   */
+  public record Replica(int shard, boolean leader, boolean settled) {}
 }

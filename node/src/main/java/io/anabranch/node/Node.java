@@ -133,7 +133,9 @@ public final class Node implements java.io.Closeable {
         current.replicas().entrySet().stream()
             .map(replica ->
                 new ReplicaHealth(
-                    replica.getKey(), replica.getValue().status().role() == RaftStatus.Role.LEADER))
+                    replica.getKey(),
+                    replica.getValue().status().role() == RaftStatus.Role.LEADER,
+                    current.settled(replica.getKey())))
             .toList();
     return new Health(
         pid,
@@ -154,7 +156,8 @@ public final class Node implements java.io.Closeable {
         health.problem() == null,
         health.warming(),
         health.replicas().stream()
-            .map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader()))
+            .map(replica ->
+                new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
         health.problem());
   }

@@ -17,6 +17,11 @@ interface Service extends java.io.Closeable {
     return false;
   }
 
+  /** Returns whether a replica has no background work left: nothing to copy, build or delete. */
+  default boolean settled(int shard) {
+    return problem().isEmpty();
+  }
+
   /** Returns why the node is not ready for work, if it is not. */
   default Optional<String> problem() {
     return replicas().entrySet().stream()

@@ -59,6 +59,13 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
   }
 
   @Override
+  public boolean settled(int shard) {
+    return servers.stream()
+        .filter(server -> server.shard() == shard)
+        .allMatch(ShardServer::settled);
+  }
+
+  @Override
   public boolean warming() {
     return warmUp.underWay();
   }

@@ -79,6 +79,11 @@ public final class ShardServer implements AutoCloseable {
     return replica.raft().status();
   }
 
+  /** Returns whether this replica has everything that its leader has, and no leftovers. */
+  public boolean settled() {
+    return status().caughtUp() && replica.store().settled();
+  }
+
   public RaftGroup<?> raft() {
     return replica.raft();
   }

@@ -226,6 +226,11 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public boolean settled() {
+    return ledger.shape().builds().isEmpty() && !sweeper.busy() && !rocks.holdsTrash();
+  }
+
+  @Override
   public Forest forest() {
     return ledger.shape().forest();
   }

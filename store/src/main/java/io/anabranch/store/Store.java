@@ -47,6 +47,9 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Tells the builder how write latency compares with its usual value, so that it can yield. */
   void reportPressure(double ratio);
 
+  /** Returns whether every tree is built and all unused disk is freed. Any thread. */
+  boolean settled();
+
   /** Returns the bytes of disk that a tree takes. */
   long diskBytes(TreeId tree);
 

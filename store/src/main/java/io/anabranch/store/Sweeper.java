@@ -47,7 +47,7 @@ final class Sweeper {
   private final Workers workers;
   private final Path builds;
   private final Runnable flush;
-  private boolean busy;
+  private volatile boolean busy;
   private boolean wanted;
 
   Sweeper(
@@ -75,6 +75,11 @@ final class Sweeper {
       ChangeLog log,
       Set<String> folders,
       List<View> views) {}
+
+  /** Any thread. */
+  boolean busy() {
+    return busy;
+  }
 
   /** For the loop. */
   void request() {

@@ -40,6 +40,8 @@ class BenchTest {
       assertThat(first.at("/check/rows").asLong()).isGreaterThan(50_000);
       assertThat(first.at("/branches/live_at_end").asInt()).isEqualTo(7);
       assertThat(results.resolve("latency.csv")).content().contains(",idle,", ",after,");
+      assertThat(first.at("/settled_seconds").asDouble())
+          .isGreaterThan(first.at("/cycle_seconds").asDouble());
       var second =
           cluster.ok(Stream.concat(bench.stream(), Stream.of("--reuse")).toArray(String[]::new));
       assertThat(second.at("/check/rows").asLong()).isGreaterThan(first.at("/check/rows").asLong());

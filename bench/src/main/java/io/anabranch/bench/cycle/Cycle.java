@@ -30,13 +30,17 @@ public final class Cycle implements AutoCloseable {
   /** How long the load is watched after the open transaction has committed. */
   private static final Duration AFTERMATH = Duration.ofSeconds(1);
 
+  private static final Duration LONGEST_SETTLING = Duration.ofMinutes(10);
+
   /**
    * What a cycle measured by itself. The load's latencies are in its logs.
    *
+   * @param settledSeconds from the first branch's start, or null if the clusters never settled
    * @param longestBlockMs the longest that the swap held a write, as the shards saw it
    */
   public record Result(
       List<Timeline.Phase> phases,
+      @Nullable Double settledSeconds,
       long swapAttempts,
       double longestBlockMs,
       Checker.Result openTransaction,
@@ -73,7 +77,10 @@ public final class Cycle implements AutoCloseable {
   /** Runs the cycle under a load that has just started, with so many branches live in all. */
   public Result run(Duration warmUp, Duration idle, int branches, LatencyLog log) {
     timeline.idle(warmUp, idle);
-    timeline.run("branch", Role.CYCLE, dataset.rows(), () -> cluster.createBranch(branch));
+    long startMillis =
+        timeline
+            .run("branch", Role.CYCLE, dataset.rows(), () -> cluster.createBranch(branch))
+            .startMillis();
     try (Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {
       if (branches > 1) {
         crowd.gather(branches - 1, idle, log);
@@ -85,17 +92,23 @@ public final class Cycle implements AutoCloseable {
 
       timeline.run("swap", Role.CYCLE, 0, () -> cluster.swap(branch));
       AtomicReference<Checker.Result> committed = new AtomicReference<>();
-      timeline.run(
-          "after",
-          Role.OTHER,
-          0,
-          () -> {
-            committed.set(open.finish());
-            sleepUninterruptibly(AFTERMATH);
-          });
+      Long settledMillis;
+      try (Settling settling = new Settling(cluster.api())) {
+        timeline.run(
+            "after",
+            Role.OTHER,
+            0,
+            () -> {
+              committed.set(open.finish());
+              sleepUninterruptibly(AFTERMATH);
+            });
+        timeline.run("settle", Role.OTHER, 0, () -> settling.await(LONGEST_SETTLING));
+        settledMillis = settling.sinceMillis();
+      }
       MergeStatus merge = cluster.api().mergeStatus(branch);
       return new Result(
           timeline.phases(),
+          settledMillis == null ? null : (settledMillis - startMillis) / 1e3,
           merge.swapAttempts(),
           merge.longestBlockMs(),
           Objects.requireNonNull(committed.get()),

@@ -17,6 +17,7 @@ import org.HdrHistogram.Histogram;
  *
  * @param late the load generator's own delay in sending, which the other latencies include
  * @param p99Ratio its write p99 over the idle phase's
+ * @param slowWrites how many writes took over 300 ms
  */
 public record PhaseReport(
     String name,
@@ -25,6 +26,7 @@ public record PhaseReport(
     long megabytesPerSecond,
     Latency writes,
     double p99Ratio,
+    long slowWrites,
     Latency reads,
     Latency lag,
     Latency late,
@@ -67,6 +69,7 @@ public record PhaseReport(
             "p99 ms",
             "x idle",
             "max ms",
+            "over 300",
             "read p99",
             "late p99",
             "errors");
@@ -82,6 +85,7 @@ public record PhaseReport(
           phase.writes.p99Ms,
           phase.p99Ratio,
           phase.writes.maxMs,
+          phase.slowWrites,
           phase.reads.p99Ms,
           phase.late.p99Ms,
           phase.errors);
@@ -127,6 +131,8 @@ public record PhaseReport(
           rate * Charge.BYTES / 1_000_000,
           writes,
           idleP99 == 0 ? 0 : Math.round(100 * writes.p99Ms / idleP99) / 100.0,
+          histogram(Kind.WRITE)
+              .getCountBetweenValues(Report.BLOCK_LIMIT_MS * 1_000L, Long.MAX_VALUE),
           latency(Kind.READ),
           latency(Kind.LAG),
           latency(Kind.LATE),

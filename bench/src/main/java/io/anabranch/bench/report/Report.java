@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Report(
     double cycleSeconds,
+    @Nullable Double settledSeconds,
     List<PhaseReport> phases,
     long swapAttempts,
     double longestBlockMs,
@@ -27,7 +28,7 @@ public record Report(
     Checker.Result check,
     List<String> errors)
     implements Printable {
-  private static final double BLOCK_LIMIT_MS = 300;
+  static final int BLOCK_LIMIT_MS = 300;
   private static final int EXIT_FAILED = 1;
   private static final int EXIT_DIFFERENCE = 4;
 
@@ -54,6 +55,7 @@ public record Report(
             .sum();
     return new Report(
         millis / 1e3,
+        cycle.settledSeconds(),
         PhaseReport.of(Stream.concat(cycle.phases().stream(), faults.stream()).toList(), logs),
         cycle.swapAttempts(),
         cycle.longestBlockMs(),
@@ -80,8 +82,11 @@ public record Report(
     out.append(
         String.format(
             Locale.ROOT,
-            "%nThe cycle took %.2f s. The slowest write in any phase took %.1f ms.%nThe swap took %d attempt(s) and held no write over %.1f ms, with a %d s transaction open across it.%n",
+            "%nThe cycle took %.2f s, and %s. The slowest write in any phase took %.1f ms.%nThe swap took %d attempt(s) and held no write over %.1f ms, with a %d s transaction open across it.%n",
             cycleSeconds,
+            settledSeconds == null
+                ? "did not settle"
+                : String.format(Locale.ROOT, "was settled %.1f s after its start", settledSeconds),
             phases.stream().mapToDouble(phase -> phase.writes().maxMs()).max().orElse(0),
             swapAttempts,
             longestBlockMs,

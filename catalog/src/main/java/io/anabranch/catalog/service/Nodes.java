@@ -116,7 +116,7 @@ public final class Nodes {
         false,
         IntStream.range(0, groups.size())
             .filter(shard -> groups.get(shard).contains(member.id()))
-            .mapToObj(shard -> new HealthRequests.ReplicaHealth(shard, false))
+            .mapToObj(shard -> new HealthRequests.ReplicaHealth(shard, false, false))
             .toList());
   }
 
@@ -142,7 +142,8 @@ public final class Nodes {
         health.problem() == null,
         health.warming(),
         health.replicas().stream()
-            .map(replica -> new ClusterStatus.Replica(replica.shard(), replica.leader()))
+            .map(replica ->
+                new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
         health.problem());
   }

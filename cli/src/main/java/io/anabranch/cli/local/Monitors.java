@@ -72,7 +72,7 @@ public final class Monitors {
           node.dataDir().toString(),
           false,
           false,
-          shards.stream().map(shard -> new ClusterStatus.Replica(shard, false)).toList(),
+          shards.stream().map(shard -> new ClusterStatus.Replica(shard, false, false)).toList(),
           pid == 0 && NodeConfig.isLoopback(node.host()) ? NOT_RUNNING : NOT_ANSWERING);
     }
   }

@@ -24,7 +24,7 @@ public final class HealthRequests {
       List<ReplicaHealth> replicas) {}
 
   /** One Raft replica on the node. The catalog's group is shard 0. */
-  public record ReplicaHealth(int shard, boolean leader) {}
+  public record ReplicaHealth(int shard, boolean leader, boolean settled) {}
 
   /** Answered by production's gateways. */
   public record SampleLatency() implements Request<Latency> {}

@@ -19,7 +19,9 @@ public interface Database {
 
   TableReader table(TableId table, StoreReader store);
 
-  /** Returns the units of work of writing one row of a table: about one a tree, shadows included. */
+  /**
+   * Returns the units of work of writing one row of a table: about one a tree, shadows included.
+   */
   int rowCost(TableId table);
 
   /** Returns a table as the pending switch will have it. Its trees must be complete. */

@@ -89,9 +89,7 @@ public final class Drains {
   private ShardCommand slice(TransactionId id, StagedWrites staged) {
     Database database = term.shard().role().database(staged.database());
     int trees =
-        database == null
-            ? 1
-            : staged.tables().stream().mapToInt(database::rowCost).max().orElse(1);
+        database == null ? 1 : staged.tables().stream().mapToInt(database::rowCost).max().orElse(1);
     int cost = term.shard().stagingLimits().sliceCost();
     return new ShardCommand.Drain(
         id,

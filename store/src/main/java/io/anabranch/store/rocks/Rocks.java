@@ -5,6 +5,7 @@ import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -197,6 +198,16 @@ public final class Rocks implements AutoCloseable {
   /** Reconsiders how fast unused files are deleted. Blocks. */
   public void paceDeletion() {
     run(_ -> trash.adjustPace());
+  }
+
+  /** Returns whether unused files still wait to be deleted. */
+  public boolean holdsTrash() {
+    try {
+      return trash.bytes() > 0;
+    } catch (UncheckedIOException _) {
+      // The store is being replaced, and its folder is on the way out.
+      return true;
+    }
   }
 
   public boolean compacting() {

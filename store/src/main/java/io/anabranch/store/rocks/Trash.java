@@ -31,14 +31,18 @@ final class Trash {
     return manager;
   }
 
+  long bytes() {
+    return Folders.list(folder).stream()
+        .filter(file -> file.toString().endsWith(".trash"))
+        .mapToLong(file -> file.toFile().length())
+        .sum();
+  }
+
   /** Hurries while the trash is large beside the free disk, as when a long bulk load outruns it. */
   void adjustPace() {
-    long bytes =
-        Folders.list(folder).stream()
-            .filter(file -> file.toString().endsWith(".trash"))
-            .mapToLong(file -> file.toFile().length())
-            .sum();
     manager.setDeleteRateBytesPerSecond(
-        bytes > Folders.freeBytes(folder) / 4 ? HURRIED_BYTES_PER_SECOND : GENTLE_BYTES_PER_SECOND);
+        bytes() > Folders.freeBytes(folder) / 4
+            ? HURRIED_BYTES_PER_SECOND
+            : GENTLE_BYTES_PER_SECOND);
   }
 }
