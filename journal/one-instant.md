@@ -59,4 +59,5 @@ A statement found a row under one key, and later took its absence for a delete.
 At first a write on several shards took each as it found it, and checked only for rows that had gone to a shard behind it. A `DELETE` could then remove half of one
 transaction's inserts. It now finds its rows at one instant. Choosing that instant takes two Raft rounds, which is longer than a busy client needs to
 move the row again, so the first way remains as a fallback. It first applied to any third retry, and the simulation showed half a transaction to a
-`FOR UPDATE`. Now only a row that really left, or an instant that expired, leads to it.
+`FOR UPDATE`. Then only a row that really left, or an instant that expired, led to it, which made the wrong answer rare but left it possible.
+Now the fallback only locks. The statement then runs at an instant like any other, and its rows can no longer move. An instant that keeps expiring is an error.

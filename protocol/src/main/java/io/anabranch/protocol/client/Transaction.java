@@ -324,24 +324,36 @@ public final class Transaction {
     }
   }
 
-  /**
-   * Runs an update, a delete or a locking select on the rows that its shards had at one instant. If
-   * rows leave their shards faster than that can lock them, or the instant is not kept for as long
-   * as it runs, it takes each shard as it finds it.
-   */
+  /** Runs an update, a delete or a locking select on the rows that its shards had at one instant. */
   private Result findAndLock(Plan plan, Map<Integer, Arguments> shards) {
     for (int tries = 0; tries < TRIES_AT_ONE_INSTANT; tries++) {
-      try (ReadPoint point = session.readPoint(plan, shards)) {
-        var begun = new Begun.AtStamp(point.fenceEarly(session.database(), plan.schemaVersion()));
-        return lock(plan, Maps.transformValues(shards, arguments -> arguments.begun(begun)), null)
-            .await();
+      try {
+        return atOneInstant(plan, shards);
       } catch (SqlException e) {
-        if (!StatementRequests.isRowLeft(e) && e.state() != SqlState.SNAPSHOT_TOO_OLD) {
+        if (!StatementRequests.isRowLeft(e)) {
           throw e;
         }
       }
     }
-    return lock(plan, shardByShard(shards), null).await();
+
+    // Rows leave their shards faster than an instant is chosen. Taking each shard as it is found
+    // catches them, but may meet part of a transaction, so it serves only to hold them still.
+    int before = mark();
+    try {
+      lock(plan.lockingOnly(), shardByShard(shards), null).await();
+      return atOneInstant(plan, shards);
+    } catch (RuntimeException e) {
+      rollbackTo(before);
+      throw e;
+    }
+  }
+
+  private Result atOneInstant(Plan plan, Map<Integer, Arguments> shards) {
+    try (ReadPoint point = session.readPoint(plan, shards)) {
+      var begun = new Begun.AtStamp(point.fenceEarly(session.database(), plan.schemaVersion()));
+      return lock(plan, Maps.transformValues(shards, arguments -> arguments.begun(begun)), null)
+          .await();
+    }
   }
 
   /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */

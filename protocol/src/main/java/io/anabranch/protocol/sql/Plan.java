@@ -44,6 +44,21 @@ public final class Plan {
     return encoded;
   }
 
+  /** Returns a plan that locks the rows which this one would, and changes none. */
+  public Plan lockingOnly() {
+    return switch (operation()) {
+      case Operation.Update update -> locking(update.source());
+      case Operation.Delete delete -> locking(delete.source());
+      case Operation.Select _ -> this;
+      default -> throw new IllegalStateException("it finds no rows to lock");
+    };
+  }
+
+  private Plan locking(Operation.Source source) {
+    var select = new Operation.Select(source, List.of(), List.of(), Operation.Locking.WAIT);
+    return new Plan(schemaVersion, select, definition.parameterTypes());
+  }
+
   /** Returns arguments with these parameters, that cover the whole table and have no limit. */
   public Arguments arguments(List<@Nullable Object> parameters, Environment environment) {
     return new Arguments(

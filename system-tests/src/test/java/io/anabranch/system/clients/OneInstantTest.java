@@ -140,6 +140,33 @@ class OneInstantTest {
   }
 
   @Test
+  void anUpdateThatChasesARowStillMeetsWholeTransactions() throws Throwable {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE flock (id int PRIMARY KEY, batch int, seen int)",
+        "INSERT INTO flock VALUES (0, 0, 0)");
+    var writes = new AtomicInteger();
+    Supplier<String> moveOrInsert =
+        () -> {
+          int n = writes.incrementAndGet();
+          return n % 2 == 0
+              ? "UPDATE flock SET id = id - 1 WHERE batch = 0"
+              : "INSERT INTO flock SELECT %d * 6 + n, %d, 0 FROM generate_series(1, 6) n"
+                  .formatted(n, n);
+        };
+
+    whileWriting(
+        PRODUCTION,
+        2,
+        2 * WRITES,
+        moveOrInsert,
+        updater ->
+            assertThat(query(updater, "UPDATE flock SET seen = 1 WHERE seen = 0 OR batch = 0 RETURNING batch"))
+                .containsOnlyOnce("0")
+                .satisfies(batches -> assertThat(batches.size() % 6).isOne()));
+  }
+
+  @Test
   void anUpdateThatWaitedForALargeChangeOfKeysFindsEveryRow() throws Exception {
     cluster.execute(
         PRODUCTION,
