@@ -28,8 +28,11 @@ Marking every new call would have been simpler, but a query finds an expression 
 a constant zone with the same rules in both readings gives the stored form, byte for byte. `Retyping` keeps a call's revision, or a
 change of precision would have changed a generated column's meaning.
 
-Two leniencies were left, since marking would cost users their index and gain them only an error: Base64 without padding, and 60.5
-seconds in `make_timestamp`. The digits of a float were left because a cast has no revision, and both texts read back as the same value.
+At first the digits of a float were left alone, because a cast had no revision, and so were Base64 without padding and 60.5 seconds in
+`make_timestamp`. But a merge stores those digits as text, so casts now carry a revision too, set only from a float to text. The exact cast that undoes
+one takes the same revision, or an older branch would list `9.999999999999999e+22` as a misfit.
+
+`clock_timestamp()` needs no mark. It is stored only under a pinned environment, which has no running statement, and there it stands still as before.
 
 ## Zones
 
@@ -56,6 +59,18 @@ too large for 32 bits.
 
 ## Regular expressions
 
-In PostgreSQL the first quantifier decides whether the whole match is longest or shortest. In RE2 each decides for itself, so
-`Y*?([0-9]{1,3})` took `123` from `XY1234Z` and not `1`. Making every quantifier lazy finds the right extent, but the wrong groups for
-`^(.*?)(\d+)(.*)$`. So the extent is found that way, and the pattern as written then shares it out.
+In PostgreSQL the first quantifier decides whether the whole match is longest or shortest, and each part then takes what it prefers, from left to right.
+In RE2 each quantifier decides for itself, and the earlier alternative wins. So `Y*?([0-9]{1,3})` took `123` from `XY1234Z` and not `1`, and
+`(a|ab)(c|bcd)(d*)` split `abcd` after `a` and not after `ab`. RE2's word edges and `\s` also know only ASCII.
+
+| option | verdict |
+| --- | --- |
+| Find the extent with every quantifier lazy, and let RE2 share it out | Built first (8737509). It mended laziness, and neither alternatives nor word edges. |
+| Refuse the patterns whose groups could differ | Any repeat beside a group could, so it would refuse most patterns in use. |
+| Share a match out by running RE2 on parts of the pattern | An anchor inside a part cannot see the text around it, and each split costs a run for every candidate length. |
+| **A Thompson automaton of our own, cut into PostgreSQL's parts** | Chosen. One forward and one backward run settle a split, and nothing backtracks. |
+
+RE2 stays for stored expressions, and for constant patterns on which both agree, so that those still find their indexes.
+
+`TextsMatchPostgresTest` compares random patterns, floats and encodings with PostgreSQL 15. Its first 5,000 patterns all agreed. Of 100,000, one
+found that a backward run could leave a bounded repeat through its entry and come round an outer loop, so those repeats are now nested parts.

@@ -79,6 +79,20 @@ class SqlMatchesPostgresTest {
     }
   }
 
+  @Test
+  void theClockRunsDuringAStatement() throws SQLException {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE ticks (k int, id int, at timestamptz DEFAULT clock_timestamp(), PRIMARY KEY (k, id))",
+        "INSERT INTO ticks SELECT 1, n FROM generate_series(1, 2000) n");
+    String spread = "SELECT max(at) > min(at) FROM ticks";
+    assertThat(cluster.query(TestCluster.PRODUCTION, spread)).containsExactly("t");
+    cluster.execute(TestCluster.PRODUCTION, "UPDATE ticks SET at = statement_timestamp()");
+    assertThat(cluster.query(TestCluster.PRODUCTION, spread)).containsExactly("f");
+    cluster.execute(TestCluster.PRODUCTION, "UPDATE ticks SET at = clock_timestamp()");
+    assertThat(cluster.query(TestCluster.PRODUCTION, spread)).containsExactly("t");
+  }
+
   /** Random conditions on keys and indexes, where a wrong range would lose rows unnoticed. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

@@ -86,7 +86,7 @@ public final class Conversions {
     return switch (value) {
       case Expr.ColumnRef reference when reference.column().equals(column) -> Optional.of(result);
       case Expr.Cast cast when keepsMostValues(cast) ->
-          undo(cast.operand(), column, pin.apply(narrow(result, cast.operand().type())), pin);
+          undo(cast.operand(), column, pin.apply(narrow(result, cast)), pin);
       case Expr.Pinned pinned ->
           undo(
               pinned.operand(),
@@ -101,7 +101,7 @@ public final class Conversions {
   private static boolean confusesValues(Expr value, Zone zone) {
     return switch (value) {
       case Expr.Pinned pinned -> confusesValues(pinned.operand(), pinned.environment().zone());
-      case Expr.Cast(Type to, Expr operand, boolean _) ->
+      case Expr.Cast(Type to, Expr operand, boolean _, _) ->
           cutsSpaces(operand.type(), to)
               || (movesClocks(operand.type(), to) && !isFixed(zone))
               || confusesValues(operand, zone);
@@ -128,10 +128,11 @@ public final class Conversions {
    * A value that was written later may say more than the old type can, and must then be a misfit.
    * Between integers, an ordinary cast already sees to that.
    */
-  private static Expr narrow(Expr value, Type old) {
+  private static Expr narrow(Expr value, Expr.Cast undone) {
+    Type old = undone.operand().type();
     return (value.type().isInteger() && old.isInteger()) || Casts.keepsBytes(value.type(), old)
         ? new Expr.Cast(old, value, false)
-        : new Expr.ExactCast(old, value);
+        : new Expr.ExactCast(old, value, undone.revision());
   }
 
   /** Returns whether a cast, where it succeeds, neither rounds nor cuts more than spaces. */

@@ -100,6 +100,10 @@ final class Arguments {
     return Objects.requireNonNullElse(frame.environment.statementStart(), now());
   }
 
+  long clock() {
+    return frame.environment.clock();
+  }
+
   Zone zone() {
     return frame.zone();
   }

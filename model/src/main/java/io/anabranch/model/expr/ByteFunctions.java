@@ -5,6 +5,8 @@ import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Preconditions;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
@@ -54,7 +56,10 @@ final class ByteFunctions {
     library
         .define("encode", TEXT, BYTEA, TEXT)
         .as(a -> TextFunctions.checked(encode(a.bytes(0), a.text(1))));
-    library.define("decode", BYTEA, TEXT, TEXT).as(a -> decode(a.text(0), a.text(1)));
+    library
+        .define("decode", BYTEA, TEXT, TEXT)
+        .revised(Revisions.whenArgument(1, String.class, "base64"::equalsIgnoreCase))
+        .as(a -> decode(a.text(0), a.text(1), a.revised()));
     library
         .define("convert_to", BYTEA, TEXT, TEXT)
         .as(a -> {
@@ -95,19 +100,37 @@ final class ByteFunctions {
     };
   }
 
-  private static Bytes decode(String text, String encoding) {
+  private static Bytes decode(String text, String encoding, boolean revised) {
     return switch (encoding.toLowerCase(Locale.ROOT)) {
       case "hex" -> TextFormat.parseHex(text);
       case "escape" -> TextFormat.parseEscapedBytes(text);
       case "base64" -> {
         try {
-          yield Bytes.wrap(Base64.getDecoder().decode(text.replaceAll("\\s", "")));
+          yield Bytes.wrap(
+              revised ? base64(text) : Base64.getDecoder().decode(text.replaceAll("\\s", "")));
         } catch (IllegalArgumentException e) {
           throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "invalid base64 sequence");
         }
       }
       default -> throw unknown(encoding);
     };
+  }
+
+  /** PostgreSQL reads on after the first padding, and cuts every later group as short as that. */
+  private static byte[] base64(String text) {
+    String digits = CharMatcher.anyOf(" \t\r\n").removeFrom(text);
+    int padding = digits.indexOf('=');
+    Preconditions.checkArgument(digits.length() % 4 == 0 && (padding < 0 || padding % 4 >= 2));
+    byte[] bytes = Base64.getDecoder().decode(digits.replace('=', 'A'));
+    if (padding < 0) {
+      return bytes;
+    }
+    int length = padding / 4 * 3;
+    for (int group = length; group < bytes.length; group += 3) {
+      System.arraycopy(bytes, group, bytes, length, padding % 4 - 1);
+      length += padding % 4 - 1;
+    }
+    return Arrays.copyOf(bytes, length);
   }
 
   private static void checkUtf8(String encoding) {

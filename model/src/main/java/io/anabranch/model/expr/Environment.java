@@ -4,6 +4,8 @@ import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Zone;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,18 @@ public record Environment(
   public Environment ofStatement(long epochMillis) {
     return new Environment(
         now, timeZone, revision, Math.max(now, DateTimes.ofEpochMillis(epochMillis)));
+  }
+
+  /**
+   * Returns the present time while a statement runs. A stored expression has no statement, and must
+   * give every replica the same value.
+   */
+  long clock() {
+    return statementStart == null
+        ? now
+        : Math.max(
+            statementStart,
+            DateTimes.ofEpochMillis(0) + ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
   }
 
   public Zone zone() {

@@ -26,16 +26,27 @@ public sealed interface Expr {
   @WireTag(0x7cafb2)
   record Parameter(Type type, int index) implements Expr {}
 
-  /** A conversion. Only an explicit one may cut text short. */
+  /**
+   * A conversion. Only an explicit one may cut text short.
+   *
+   * @param revision set if it prints a floating-point number as today; see {@link Revisions}
+   */
   @WireTag(0xfebf39)
-  record Cast(Type type, Expr operand, boolean explicit) implements Expr {}
+  record Cast(Type type, Expr operand, boolean explicit, @Nullable Integer revision)
+      implements Expr {
+    public Cast(Type type, Expr operand, boolean explicit) {
+      this(type, operand, explicit, Revisions.ofCast(operand.type(), type));
+    }
+  }
 
   /**
    * A conversion that fails where it would round or cut: the result must convert back to the
    * operand. SQL has no way to write one.
+   *
+   * @param revision that of the cast which it undoes
    */
   @WireTag(0x7e5dfc)
-  record ExactCast(Type type, Expr operand) implements Expr {}
+  record ExactCast(Type type, Expr operand, @Nullable Integer revision) implements Expr {}
 
   /**
    * A function or operator, found by its name and the types of its arguments.

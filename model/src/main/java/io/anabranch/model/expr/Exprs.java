@@ -94,8 +94,9 @@ public final class Exprs {
   public static Expr mapChildren(Expr expr, UnaryOperator<Expr> map) {
     return switch (expr) {
       case Constant _, ColumnRef _, Parameter _ -> expr;
-      case Cast cast -> new Cast(cast.type(), map.apply(cast.operand()), cast.explicit());
-      case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()));
+      case Cast cast ->
+          new Cast(cast.type(), map.apply(cast.operand()), cast.explicit(), cast.revision());
+      case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()), cast.revision());
       case Call call ->
           new Call(call.type(), call.function(), mapAll(call.arguments(), map), call.revision());
       case Compare compare ->
@@ -173,10 +174,15 @@ public final class Exprs {
   }
 
   public static Volatility volatility(Expr expr) {
-    if (isOpen(expr, Volatility.VOLATILE, Seeded.class)) {
+    if (isOpen(expr, Volatility.VOLATILE, Seeded.class) || readsClock(expr)) {
       return Volatility.VOLATILE;
     }
     return isOpen(expr, Volatility.STABLE, Pinned.class) ? Volatility.STABLE : Volatility.IMMUTABLE;
+  }
+
+  private static boolean readsClock(Expr expr) {
+    return (expr instanceof Call call && call.function().equals(TimeFunctions.CLOCK))
+        || (!(expr instanceof Pinned) && children(expr).stream().anyMatch(Exprs::readsClock));
   }
 
   /** Returns whether a node of some volatility lies outside every node that would fix it. */

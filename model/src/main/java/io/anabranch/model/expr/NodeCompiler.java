@@ -103,11 +103,12 @@ final class NodeCompiler {
       return (Node.OfLong) frame -> Values.fitInteger(to, operand.unboxed(frame));
     }
     boolean zoned = Casts.dependsOnSession(from.kind(), to.kind());
+    Zone fixed = Revisions.zoneOfCast(from, to, cast.revision());
     return frame -> {
       Object value = operand.value(frame);
       return value == null
           ? null
-          : Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : Zone.UTC);
+          : Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : fixed);
     };
   }
 
@@ -115,11 +116,12 @@ final class NodeCompiler {
     Type from = cast.operand().type();
     Node operand = compile(cast.operand());
     boolean zoned = Casts.dependsOnSession(from.kind(), cast.type().kind());
+    Zone fixed = Revisions.zoneOfCast(cast.type(), from, cast.revision());
     return frame -> {
       Object value = operand.value(frame);
       return value == null
           ? null
-          : Casts.convertExactly(from, cast.type(), value, zoned ? frame.zone() : Zone.UTC);
+          : Casts.convertExactly(from, cast.type(), value, zoned ? frame.zone() : fixed);
     };
   }
 

@@ -4,9 +4,10 @@ import static io.anabranch.model.type.Type.Kind.BOOLEAN;
 import static io.anabranch.model.type.Type.Kind.CHAR;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 
-import com.google.re2j.Matcher;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.regex.Regex;
+import io.anabranch.model.regex.Search;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
@@ -21,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class PatternFunctions {
   private static final int MAX_LIKE_STEPS = 100_000_000;
 
-  /** Laziness changes what a pattern matches, and never whether it does. */
-  private static final Predicate<List<Expr>> LAZY =
-      Revisions.whenArgument(1, String.class, Regex::mayBeLazy);
+  private static final Predicate<List<Expr>> MATCHES_DIFFER =
+      Revisions.whenArgument(1, String.class, Regex::differsInRe2);
+
+  /** RE2 gives a group the first alternative that fits, and PostgreSQL the longest. */
+  private static final Predicate<List<Expr>> GROUPS_DIFFER =
+      Revisions.whenArgument(
+          1, String.class, pattern -> pattern.contains("(") || Regex.differsInRe2(pattern));
 
   private PatternFunctions() {}
 
@@ -34,19 +39,36 @@ final class PatternFunctions {
       library
           .define("~~*", BOOLEAN, subject, TEXT)
           .as(a -> like(TextFunctions.lower(a.text(0)), TextFunctions.lower(a.text(1))));
-      library.define("~", BOOLEAN, subject, TEXT).as(a -> matches(a, ""));
-      library.define("~*", BOOLEAN, subject, TEXT).as(a -> matches(a, "i"));
+      library.define("~", BOOLEAN, subject, TEXT).revised(MATCHES_DIFFER).as(a -> matches(a, ""));
+      library.define("~*", BOOLEAN, subject, TEXT).revised(_ -> true).as(a -> matches(a, "i"));
     }
     library.define("like_escape", TEXT, TEXT, TEXT).as(a -> withBackslashes(a.text(0), a.text(1)));
-    library.define("regexp_like", BOOLEAN, TEXT, TEXT).as(a -> matches(a, ""));
-    library.define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT).as(a -> matches(a, a.text(2)));
-    library.define("regexp_substr", TEXT, TEXT, TEXT).revised(LAZY).as(a -> firstMatch(a, 0));
-    library.define("substring", TEXT, TEXT, TEXT).revised(LAZY).as(a -> firstMatch(a, 1));
-    library.define("regexp_replace", TEXT, TEXT, TEXT, TEXT).revised(LAZY).as(a -> replace(a, ""));
+    library
+        .define("regexp_like", BOOLEAN, TEXT, TEXT)
+        .revised(MATCHES_DIFFER)
+        .as(a -> matches(a, ""));
+    library
+        .define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT)
+        .revised(MATCHES_DIFFER.or(whenIgnoringCase(2)))
+        .as(a -> matches(a, a.text(2)));
+    library
+        .define("regexp_substr", TEXT, TEXT, TEXT)
+        .revised(MATCHES_DIFFER)
+        .as(a -> firstMatch(a, 0));
+    library.define("substring", TEXT, TEXT, TEXT).revised(GROUPS_DIFFER).as(a -> firstMatch(a, 1));
+    library
+        .define("regexp_replace", TEXT, TEXT, TEXT, TEXT)
+        .revised(GROUPS_DIFFER)
+        .as(a -> replace(a, ""));
     library
         .define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT)
-        .revised(LAZY)
+        .revised(GROUPS_DIFFER.or(whenIgnoringCase(3)))
         .as(a -> replace(a, a.text(3)));
+  }
+
+  /** RE2 takes more characters for cases of one letter, such as k and the Kelvin sign. */
+  private static Predicate<List<Expr>> whenIgnoringCase(int flagsAt) {
+    return Revisions.whenArgument(flagsAt, String.class, flags -> flags.contains("i"));
   }
 
   /**
@@ -107,24 +129,21 @@ final class PatternFunctions {
   }
 
   private static boolean matches(Arguments a, String flags) {
-    return Regex.of(a.text(1), flags, a.revised()).matcher(a.text(0)).find();
+    return Regex.of(a.text(1), flags, a.revised()).search(a.text(0)).find(0);
   }
 
   private static @Nullable String firstMatch(Arguments a, int group) {
-    Regex regex = Regex.of(a.text(1), "", a.revised());
-    Matcher match = regex.matcher(a.text(0));
-    return match.find() ? regex.groups(match).group(Math.min(group, match.groupCount())) : null;
+    Search match = Regex.of(a.text(1), "", a.revised()).search(a.text(0));
+    return match.find(0) ? match.group(Math.min(group, match.groupCount())) : null;
   }
 
   private static String replace(Arguments a, String flags) {
-    Regex regex = Regex.of(a.text(1), flags.replace("g", ""), a.revised());
-    Matcher match = regex.matcher(a.text(0));
+    Search match = Regex.of(a.text(1), flags.replace("g", ""), a.revised()).search(a.text(0));
     StringBuilder out = new StringBuilder();
     int copied = 0;
     int from = 0;
     while (from <= a.text(0).length() && match.find(from)) {
-      appendReplacement(
-          out.append(a.text(0), copied, match.start()), a.text(2), regex.groups(match));
+      appendReplacement(out.append(a.text(0), copied, match.start()), a.text(2), match);
       copied = match.end();
       if (!flags.contains("g")) {
         break;
@@ -138,7 +157,7 @@ final class PatternFunctions {
     return out.append(a.text(0), copied, a.text(0).length()).toString();
   }
 
-  private static void appendReplacement(StringBuilder out, String replacement, Matcher match) {
+  private static void appendReplacement(StringBuilder out, String replacement, Search match) {
     for (int i = 0; i < replacement.length(); i++) {
       int group =
           (replacement.charAt(i) == '\\' && i + 1 < replacement.length())

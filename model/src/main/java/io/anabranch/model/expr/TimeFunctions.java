@@ -35,6 +35,9 @@ import java.util.function.Predicate;
  * UTC.
  */
 final class TimeFunctions {
+  /** Pinning its environment fixes it like a stable function, but otherwise it is volatile. */
+  static final String CLOCK = "clock_timestamp";
+
   /**
    * From a later origin, date_bin overflows only after the year 292,000, and is right there too.
    */
@@ -48,10 +51,8 @@ final class TimeFunctions {
         .define("now transaction_timestamp current_timestamp", TIMESTAMPTZ)
         .stable()
         .as(Arguments::now);
-    library
-        .define("statement_timestamp clock_timestamp", TIMESTAMPTZ)
-        .stable()
-        .as(Arguments::statementStart);
+    library.define("statement_timestamp", TIMESTAMPTZ).stable().as(Arguments::statementStart);
+    library.define(CLOCK, TIMESTAMPTZ).stable().as(Arguments::clock);
     library
         .define("localtimestamp", TIMESTAMP)
         .stable()
@@ -116,6 +117,7 @@ final class TimeFunctions {
     library.define("make_date", DATE, INTEGER, INTEGER, INTEGER).as(TimeFunctions::makeDate);
     library
         .define("make_timestamp", TIMESTAMP, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
+        .revised(Revisions.whenArgument(5, Double.class, seconds -> seconds > 60))
         .as(TimeFunctions::makeTimestamp);
     library
         .define("extract", NUMERIC, TEXT, DATE)
@@ -331,14 +333,13 @@ final class TimeFunctions {
   }
 
   private static long makeTimestamp(Arguments a) {
+    long micros =
+        Double.isNaN(a.floating(5)) ? -1 : (long) Math.rint(a.floating(5) * MICROS_PER_SECOND);
+    if (a.revised() && micros > 60 * MICROS_PER_SECOND) {
+      throw DateTimes.fieldOutOfRange();
+    }
     return DateTimes.timestamp(
-        makeDate(a),
-        DateTimes.timeOfDay(
-            a.integer(3),
-            a.integer(4),
-            Double.isNaN(a.floating(5))
-                ? -1
-                : (long) Math.rint(a.floating(5) * MICROS_PER_SECOND)));
+        makeDate(a), DateTimes.timeOfDay(a.integer(3), a.integer(4), micros));
   }
 
   private static SqlException outOfRange(String message) {

@@ -6,6 +6,6 @@ public enum Volatility {
   IMMUTABLE,
   /** The {@link Environment}. */
   STABLE,
-  /** Chance. */
+  /** Chance, or the running clock. */
   VOLATILE
 }

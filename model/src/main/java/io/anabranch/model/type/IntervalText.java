@@ -1,5 +1,6 @@
 package io.anabranch.model.type;
 
+import com.google.common.base.CharMatcher;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.math.BigDecimal;
@@ -27,6 +28,9 @@ final class IntervalText {
               .replace("N", NUMBER));
   private static final Pattern ISO_LIKE_A_DATE =
       Pattern.compile("p(\\d{4})-?(\\d\\d)-?(\\d\\d)t(\\d\\d):?(\\d\\d):?(\\d\\d(?:\\.\\d+)?)");
+
+  /** ISO 8601's form allows neither lower case nor spaces. */
+  private static final CharMatcher ISO_LETTERS = CharMatcher.anyOf("PYMWDTHS0123456789+-.:");
 
   /** A clock of two parts is hours and minutes, unless it has a fraction. */
   private static final Pattern MINUTES_FIRST = Pattern.compile("(?<![\\d:.])\\d\\d?:\\d\\d?\\.");
@@ -82,6 +86,9 @@ final class IntervalText {
   private Interval read(String text) {
     Matcher iso = ISO.matcher(text);
     if (iso.matches()) {
+      if (revised && !ISO_LETTERS.matchesAllOf(original)) {
+        throw invalid();
+      }
       for (int i = 0; i < ISO_UNITS.size(); i++) {
         if (iso.group(i + 1) != null) {
           add(new BigDecimal(iso.group(i + 1)), ISO_UNITS.get(i));

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * A zone in which names and text are read as they were before expressions had revisions, mistakes
- * included. Stored rows and index entries were computed this way, so nothing here may change.
+ * included. Stored rows and index entries were computed this way, so nothing here may change. It
+ * also makes floating-point numbers print as they did then.
  */
 public record OriginalTimes(Zone zone) implements Zone {
   private static final Pattern POSIX =

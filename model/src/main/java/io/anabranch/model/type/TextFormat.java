@@ -54,7 +54,8 @@ public final class TextFormat {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
       case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSONB -> value.toString();
       case NUMERIC -> ((BigDecimal) value).toPlainString();
-      case REAL, DOUBLE -> formatFloating((Number) value, decimalDigits(type));
+      case REAL, DOUBLE ->
+          FloatText.format((Number) value, decimalDigits(type), !(zone instanceof OriginalTimes));
       case BYTEA -> "\\x" + HexFormat.of().formatHex(((Bytes) value).array());
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
       case INTERVAL -> IntervalText.format((Interval) value);
@@ -137,24 +138,6 @@ public final class TextFormat {
           "\"" + text + "\" is out of range for type " + type.sqlName());
     }
     return value;
-  }
-
-  /** Java finds the same shortest digits as PostgreSQL, and only lays them out differently. */
-  private static String formatFloating(Number value, int plainDigits) {
-    if (!Double.isFinite(value.doubleValue())) {
-      return value.toString();
-    }
-    if (value.doubleValue() == 0) {
-      return value.toString().replace(".0", "");
-    }
-    BigDecimal digits = new BigDecimal(value.toString()).stripTrailingZeros();
-    int exponent = digits.precision() - digits.scale() - 1;
-    if (exponent >= -4 && exponent < plainDigits) {
-      return digits.toPlainString();
-    }
-    return digits.scaleByPowerOfTen(-exponent).toPlainString()
-        + "e"
-        + String.format(Locale.ROOT, "%+03d", exponent);
   }
 
   private static Object parseUuid(String text) {

@@ -324,7 +324,9 @@ public final class Transaction {
     }
   }
 
-  /** Runs an update, a delete or a locking select on the rows that its shards had at one instant. */
+  /**
+   * Runs an update, a delete or a locking select on the rows that its shards had at one instant.
+   */
   private Result findAndLock(Plan plan, Map<Integer, Arguments> shards) {
     for (int tries = 0; tries < TRIES_AT_ONE_INSTANT; tries++) {
       try {

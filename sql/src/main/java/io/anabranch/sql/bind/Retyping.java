@@ -68,7 +68,7 @@ public final class Retyping {
   /** Rebinds a value that is stored in a column, whose own type may be new too. */
   public static Expr rebindAssigned(
       Expr value, Map<ColumnId, ? extends Expr> columns, Column column) {
-    return Binder.assign(rebind(withoutCoercion(value), columns), column);
+    return keepingRevision(value, Binder.assign(rebind(withoutCoercion(value), columns), column));
   }
 
   /**
@@ -149,11 +149,14 @@ public final class Retyping {
 
   /** Returns a value without the cast that storing it in a column of its type would add again. */
   public static Expr writtenAssigned(Expr value) {
-    if (value instanceof Expr.Cast(Type _, Expr.Constant constant, boolean explicit) && !explicit) {
+    if (value instanceof Expr.Cast(Type _, Expr.Constant constant, boolean explicit, _)
+        && !explicit) {
       return constant;
     }
     Expr written = asWritten(value);
-    return gives(value, () -> Typing.assign(written, value.type(), "")) ? written : value;
+    return gives(value, () -> keepingRevision(value, Typing.assign(written, value.type(), "")))
+        ? written
+        : value;
   }
 
   private static List<Expr> operands(Expr node, UnaryOperator<Expr> loosen) {
@@ -208,10 +211,7 @@ public final class Retyping {
 
   private static Expr rebuild(Expr node, List<Expr> operands) {
     return switch (node) {
-      case Expr.Cast cast ->
-          cast.explicit()
-              ? lastingCast(operands.getFirst(), cast.type())
-              : Typing.assign(operands.getFirst(), cast.type(), "?column?");
+      case Expr.Cast cast -> cast(cast, operands.getFirst());
       case Expr.Call call -> call(call, operands);
       case Expr.Compare compare ->
           Typing.compare(compare.comparison(), operands.getFirst(), operands.getLast());
@@ -233,6 +233,24 @@ public final class Retyping {
           Expr.Seeded _ ->
           Exprs.withChildren(node, operands);
     };
+  }
+
+  /** A cast that still takes the same kind keeps its revision, and with it its results. */
+  private static Expr cast(Expr.Cast cast, Expr operand) {
+    Expr rebuilt =
+        cast.explicit()
+            ? lastingCast(operand, cast.type())
+            : Typing.assign(operand, cast.type(), "?column?");
+    return keepingRevision(cast, rebuilt);
+  }
+
+  private static Expr keepingRevision(Expr before, Expr after) {
+    return before instanceof Expr.Cast old
+            && after instanceof Expr.Cast again
+            && old.operand().type().kind() == again.operand().type().kind()
+            && old.type().isText() == again.type().isText()
+        ? new Expr.Cast(again.type(), again.operand(), again.explicit(), old.revision())
+        : after;
   }
 
   /** A call that still takes the same kinds keeps its revision, and with it its results. */

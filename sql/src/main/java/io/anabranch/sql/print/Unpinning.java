@@ -28,7 +28,7 @@ final class Unpinning {
   }
 
   private static Expr inZone(Expr node, Environment environment) {
-    if (!(node instanceof Expr.Cast(Type to, Expr operand, boolean _))
+    if (!(node instanceof Expr.Cast(Type to, Expr operand, boolean _, _))
         || Exprs.volatility(node) == Volatility.IMMUTABLE) {
       return node;
     }

@@ -161,7 +161,10 @@ class OneInstantTest {
         2 * WRITES,
         moveOrInsert,
         updater ->
-            assertThat(query(updater, "UPDATE flock SET seen = 1 WHERE seen = 0 OR batch = 0 RETURNING batch"))
+            assertThat(
+                    query(
+                        updater,
+                        "UPDATE flock SET seen = 1 WHERE seen = 0 OR batch = 0 RETURNING batch"))
                 .containsOnlyOnce("0")
                 .satisfies(batches -> assertThat(batches.size() % 6).isOne()));
   }
