@@ -6,7 +6,11 @@ const postgres = require("postgres");
 
 // These send Flush, and no Sync until they have an answer.
 async function useCursors(client) {
-  await assert.rejects(client.query({ text: "SELECT * FROM missing WHERE id > $1", values: [0], rows: 2 }), { code: "42P01" });
+  // After this error node-postgres never sends Sync, so with PostgreSQL too the connection is of no more use.
+  const paging = new Client();
+  await paging.connect();
+  await assert.rejects(paging.query({ text: "SELECT * FROM missing WHERE id > $1", values: [0], rows: 2 }), { code: "42P01" });
+  await paging.end();
   await assert.rejects(client.query(new Cursor("SELECT * FROM missing")).read(1), { code: "42P01" });
   const cursor = client.query(new Cursor("SELECT 6 / (3 - id) AS n FROM notes WHERE id = $1", [3]));
   await assert.rejects(cursor.read(1), { code: "22012" });

@@ -80,6 +80,16 @@ public final class Isolation {
     }
   }
 
+  void requireMayBecomeWritable(boolean underSavepoint) {
+    if (queried || underSavepoint) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          underSavepoint
+              ? "cannot set transaction read-write mode inside a read-only transaction"
+              : "transaction read-write mode must be set before any query");
+    }
+  }
+
   void transactionEnded() {
     queried = false;
     if (snapshot != null) {

@@ -104,7 +104,11 @@ public final class Work {
     if (setting == Setting.TRANSACTION_ISOLATION) {
       session.isolation().requireChangeableTo(setting.accept(chosen), !savepoints.isEmpty());
     }
-    use(keepingIsolation(current).with(setting, chosen));
+    Settings next = keepingIsolation(current).with(setting, chosen);
+    if (setting == Setting.TRANSACTION_READ_ONLY && current.readOnly() && !next.readOnly()) {
+      session.isolation().requireMayBecomeWritable(!savepoints.isEmpty());
+    }
+    use(next);
     if (!local
         && setting != Setting.TRANSACTION_READ_ONLY
         && setting != Setting.TRANSACTION_ISOLATION) {
@@ -294,6 +298,8 @@ public final class Work {
     boolean inBlock = status != Status.IDLE;
     if (savepoints.isEmpty()) {
       rollback();
+    } else {
+      use(savepoints.getLast().current());
     }
     status = inBlock ? Status.FAILED : Status.IDLE;
   }
