@@ -45,6 +45,12 @@ function shardProgress(merge) {
   return scrolling(table(columns, merge.shards));
 }
 
+function outlook({ slowest_shard: slowest, seconds_left: seconds }) {
+  const left = seconds == null ? "" : ` About ${millis(seconds * 1000)} left.`;
+  const done = Math.floor(slowest.done * 100);
+  return note("busy", `Shard ${slowest.shard} is the slowest, at ${done}%. It waits for ${slowest.waits_for}.${left}`);
+}
+
 export function mergeCard(name, merge, diff, context) {
   const actions = h("div", { class: "row push" }, commands(name, merge, diff, context));
   const title = h(
@@ -60,6 +66,7 @@ export function mergeCard(name, merge, diff, context) {
         hasEnded(merge) &&
           diff.changes.length > 0 &&
           note("warn", "That was the last merge. The changes below are not merged."),
+        merge.slowest_shard && outlook(merge),
         merge.stalled && note("bad", merge.stalled),
         merge.own_rows.map(({ table, rows }) =>
           quiet(`${count(rows)} rows written to ${table} on the branch stay behind.`),

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param migrationTables those of their tables that hold a migration tool's history
  * @param misfits until the merge is applied, the rows of production that would block it
  * @param stalled why it makes no progress, such as a shard that is down
+ * @param secondsLeft until the slowest shard has built and verified; null while it shows no
+ *     progress
+ * @param slowestShard the shard that will be ready last; null if none is building or verifying
  */
 public record MergeStatus(
     State state,
@@ -43,7 +46,9 @@ public record MergeStatus(
     List<String> migrationTables,
     List<Misfits.Misfit> misfits,
     long misfitRows,
-    @Nullable String stalled) {
+    @Nullable String stalled,
+    @Nullable Double secondsLeft,
+    @Nullable SlowestShard slowestShard) {
   /** The states of a merge. */
   public enum State {
     @WireTag(0x0fc164)
@@ -73,6 +78,14 @@ public record MergeStatus(
   /** One production shard. The swap position is 0 until it has swapped. */
   public record Shard(
       int shard, long swapPosition, long rowsCopied, long rowsTotal, long misfitRows) {}
+
+  /**
+   * The shard that a merge waits for.
+   *
+   * @param done its share of the work, from 0 to 1, with verification
+   * @param waitsFor such as "production-2 to verify the new tables"
+   */
+  public record SlowestShard(int shard, double done, String waitsFor) {}
 
   /** The rows of one table that were written or deleted on the branch. */
   public record OwnRows(String table, long rows) {}

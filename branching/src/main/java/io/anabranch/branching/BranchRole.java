@@ -23,6 +23,7 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
@@ -144,6 +145,12 @@ public final class BranchRole implements ShardRole {
   @Override
   public long mark(Batch batch, long cutId, long epochMillis) {
     throw new UnsupportedOperationException("cuts are made in production");
+  }
+
+  /** A derived table can be built again, and what it is built from is on a majority. */
+  @Override
+  public BuildQuorum switchQuorum() {
+    return BuildQuorum.SERVING_REPLICA;
   }
 
   @Override

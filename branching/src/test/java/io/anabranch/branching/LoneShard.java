@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
@@ -137,7 +138,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees) {
+  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum) {
     return when(() -> has(trees));
   }
 

@@ -326,7 +326,8 @@ final class FakeShards {
           hasMisfit && number == 1 ? new Misfit.Listing(1, List.of(misfit)) : Misfit.Listing.NONE,
           change.phase == Phase.SWAPPED ? 100 + number : 0,
           0,
-          null);
+          null,
+          building ? new SwitchRequests.Wait(number == 1 ? 0.25 : 0.5, "a replica") : null);
     }
 
     private Change change(long switchId) {

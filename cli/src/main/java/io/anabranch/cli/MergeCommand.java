@@ -114,19 +114,21 @@ final class MergeCommand extends Subcommand {
   }
 
   private MergeStatus settle(ApiClient client, String branch) {
-    try (var progress = tool.progress()) {
-      return client.awaitMerge(
-          branch,
-          step ->
-              progress.update(
-                  Words.name(step.state())
-                      + (step.waitingFor().isEmpty()
-                          ? ""
-                          : " behind " + String.join(", ", step.waitingFor()))
-                      + (step.stalled() == null ? "" : " (" + Words.plain(step.stalled()) + ")"),
-                  step.rowsCopied(),
-                  step.rowsTotal(),
-                  Operation.Unit.ROWS));
+    try (var progress = new ProgressBar()) {
+      return client.awaitMerge(branch, step -> show(step, progress));
+    }
+  }
+
+  private static void show(MergeStatus step, ProgressBar progress) {
+    String activity =
+        Words.name(step.state())
+            + (step.waitingFor().isEmpty() ? "" : " behind " + String.join(", ", step.waitingFor()))
+            + (step.stalled() == null ? "" : " (" + Words.plain(step.stalled()) + ")");
+    MergeStatus.SlowestShard slowest = step.slowestShard();
+    if (slowest == null) {
+      progress.update(activity, 0, 0, Operation.Unit.ROWS);
+    } else {
+      progress.update(activity, slowest.done(), Reports.outlook(slowest, step.secondsLeft()));
     }
   }
 

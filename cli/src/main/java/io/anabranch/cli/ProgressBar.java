@@ -22,21 +22,37 @@ final class ProgressBar implements CommandContext.Progress {
   @Override
   public synchronized void update(String newActivity, long done, long total, Operation.Unit unit) {
     long now = System.nanoTime();
+    if (isDue(newActivity, done, now)) {
+      print(
+          measure(
+              done,
+              total,
+              unit,
+              now == startNanos ? 0 : (done - startDone) * 1e9 / (now - startNanos)));
+    }
+  }
+
+  /** Shows work whose share and outlook the server has worked out. */
+  synchronized void update(String newActivity, double share, String outlook) {
+    if (isDue(newActivity, 0, System.nanoTime())) {
+      print(bar(share) + "  " + outlook);
+    }
+  }
+
+  private boolean isDue(String newActivity, long done, long now) {
     if (!newActivity.equals(activity)) {
       activity = newActivity;
       startNanos = now;
       startDone = done;
     } else if (now - shownNanos < INTERVAL_NANOS) {
-      return;
+      return false;
     }
     shownNanos = now;
-    String line =
-        Words.plain(activity)
-            + measure(
-                done,
-                total,
-                unit,
-                now == startNanos ? 0 : (done - startDone) * 1e9 / (now - startNanos));
+    return true;
+  }
+
+  private void print(String figures) {
+    String line = Words.plain(activity) + figures;
     System.err.print(TERMINAL ? CLEAR_LINE + line : line + "\n");
   }
 
@@ -50,14 +66,7 @@ final class ProgressBar implements CommandContext.Progress {
   private static String measure(long done, long total, Operation.Unit unit, double rate) {
     var text = new StringBuilder();
     if (total > 0) {
-      double share = Math.clamp((double) done / total, 0, 1);
-      int filled = (int) (share * WIDTH);
-      text.append(" [")
-          .repeat('#', filled)
-          .repeat('.', WIDTH - filled)
-          .append("] ")
-          .append((int) (share * 100))
-          .append('%');
+      text.append(bar((double) done / total));
     }
     if (done > 0) {
       text.append("  ").append(amount(done, unit));
@@ -69,6 +78,17 @@ final class ProgressBar implements CommandContext.Progress {
       text.append(", ").append(Words.seconds((total - done) / rate)).append(" left");
     }
     return text.toString();
+  }
+
+  private static String bar(double unclamped) {
+    double share = Math.clamp(unclamped, 0, 1);
+    int filled = (int) (share * WIDTH);
+    return " ["
+        + "#".repeat(filled)
+        + ".".repeat(WIDTH - filled)
+        + "] "
+        + (int) (share * 100)
+        + "%";
   }
 
   private static String amount(long count, Operation.Unit unit) {

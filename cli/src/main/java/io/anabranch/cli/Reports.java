@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The API's answers in words. */
 final class Reports {
@@ -149,6 +150,11 @@ final class Reports {
         : standing(merge);
   }
 
+  static String outlook(MergeStatus.SlowestShard slowest, @Nullable Double secondsLeft) {
+    return (secondsLeft == null ? "" : Words.seconds(secondsLeft) + " left, ")
+        + "shard %d waits for %s".formatted(slowest.shard(), Words.plain(slowest.waitsFor()));
+  }
+
   private static String standing(MergeStatus merge) {
     var text =
         new StringBuilder(
@@ -162,6 +168,12 @@ final class Reports {
       text.append(
           " Rows copied: %s of %s."
               .formatted(Words.count(merge.rowsCopied()), Words.count(merge.rowsTotal())));
+    }
+    MergeStatus.SlowestShard slowest = merge.slowestShard();
+    if (slowest != null) {
+      text.append(
+          " The slowest shard has done %d%%; %s."
+              .formatted((int) (slowest.done() * 100), outlook(slowest, merge.secondsLeft())));
     }
     if (merge.swapAttempts() > 0) {
       text.append(

@@ -44,7 +44,19 @@ public final class SwitchRequests {
     FAILED
   }
 
-  /** A shard's report. Misfits are listed from READY on; the swap position is 0 until SWAPPED. */
+  /**
+   * What keeps a shard from being READY.
+   *
+   * @param done the share of the work that is behind it, verification included
+   * @param what words that follow "waits for"
+   */
+  public record Wait(double done, String what) {}
+
+  /**
+   * A shard's report. Misfits are listed from READY on; the swap position is 0 until SWAPPED.
+   *
+   * @param awaited null from READY on, and until a new leader has heard from its followers
+   */
   public record Progress(
       Phase phase,
       long rowsCopied,
@@ -53,7 +65,26 @@ public final class SwitchRequests {
       Misfit.Listing misfits,
       long swapPosition,
       long longestBlockMicros,
-      @Nullable String failure) {}
+      @Nullable String failure,
+      @Nullable Wait awaited) {
+    /** Reports on a switch that has no shadows. */
+    public static Progress of(Phase phase, @Nullable String failure) {
+      return new Progress(phase, 0, 0, 0, Misfit.Listing.NONE, 0, 0, failure, null);
+    }
+
+    public Progress with(Misfit.Listing found) {
+      return new Progress(
+          phase,
+          rowsCopied,
+          rowsTotal,
+          bytesCopied,
+          found,
+          swapPosition,
+          longestBlockMicros,
+          failure,
+          awaited);
+    }
+  }
 
   /** Starts to build the shadows. */
   public record Begin(DatabaseId database, long switchId, SwitchPlan plan)

@@ -18,6 +18,7 @@ import io.anabranch.raft.RaftOpener;
 import io.anabranch.shard.exec.Cursors;
 import io.anabranch.shard.exec.ScanQueue;
 import io.anabranch.shard.leader.Leader;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Applier;
@@ -55,7 +56,8 @@ final class Replica implements ShardHost, LocalShard {
   private final Router router;
   private final List<NodeId> peers;
   private final ShardState state = new ShardState();
-  private final TreeDigests digests = new TreeDigests();
+  private final TreeDigests digests;
+  private final UnfinishedWork unfinished = new UnfinishedWork(this);
   private final Versions versions = new Versions();
   private final ShardMachine machine;
   private final DiskWatch disks;
@@ -85,6 +87,12 @@ final class Replica implements ShardHost, LocalShard {
         config.replicas().get(config.shard()).stream()
             .filter(member -> !member.equals(transport.self()))
             .toList();
+    this.digests =
+        new TreeDigests(task ->
+            scheduler.offload(() -> {
+              task.run();
+              return true;
+            }));
     this.standings = new Standings(scheduler);
     this.disks = new DiskWatch(peers.size() + 1);
     this.folders = folders;
@@ -136,12 +144,14 @@ final class Replica implements ShardHost, LocalShard {
     store.onProgress(this::treesChanged);
     state.load(store);
     role().load();
+    unfinished.changed();
   }
 
   /** Returns the store that was replaced. */
   Store replaceStore(Store installed) {
     Store old = store;
     store = installed;
+    digests.clear();
     load();
     return old;
   }
@@ -150,6 +160,7 @@ final class Replica implements ShardHost, LocalShard {
     leader = new Leader(term, this, scans, cursors);
     standings.startLeading(term);
     role().startLeading();
+    unfinished.changed();
   }
 
   void stopLeading() {
@@ -159,11 +170,13 @@ final class Replica implements ShardHost, LocalShard {
       standings.stopLeading();
       ending.stop();
       role().stopLeading();
+      unfinished.changed();
     }
   }
 
   void treesChanged() {
     machine.retry();
+    unfinished.changed();
     Leader present = leader;
     if (present != null) {
       present.treesChanged();
@@ -172,6 +185,15 @@ final class Replica implements ShardHost, LocalShard {
 
   @Nullable Leader leader() {
     return leader;
+  }
+
+  /** Returns whether the next command waits for trees. */
+  boolean stalled() {
+    return machine.stalled();
+  }
+
+  UnfinishedWork unfinished() {
+    return unfinished;
   }
 
   Standings standings() {
@@ -301,8 +323,8 @@ final class Replica implements ShardHost, LocalShard {
   }
 
   @Override
-  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees) {
-    return asLeader(present -> present.awaitTrees(trees));
+  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum) {
+    return asLeader(present -> present.awaitTrees(trees, quorum));
   }
 
   @Override
@@ -316,7 +338,7 @@ final class Replica implements ShardHost, LocalShard {
 
   @Override
   public void retryApply() {
-    machine.retry();
+    treesChanged();
   }
 
   @Override

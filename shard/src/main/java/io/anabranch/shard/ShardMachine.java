@@ -1,6 +1,7 @@
 package io.anabranch.shard;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.raft.DamagedStateException;
@@ -10,6 +11,7 @@ import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;
 import io.anabranch.shard.state.Trees;
+import io.anabranch.shard.switching.DigestComparison;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
@@ -52,6 +54,10 @@ final class ShardMachine implements StateMachine<Long> {
 
   void proposing(Bytes encoded, ShardCommand command) {
     proposals.add(new Proposal(encoded, command));
+  }
+
+  boolean stalled() {
+    return stalled;
   }
 
   /** Looks again at a command that was waiting for trees. */
@@ -118,13 +124,18 @@ final class ShardMachine implements StateMachine<Long> {
         shared.commit(lastIndex);
         shared = null;
       }
-      if (!hasTrees(replica.applier().requires(command))) {
+      Set<TreeId> required = replica.applier().requires(command);
+      if (!hasTrees(required)) {
         return;
       }
+      boolean noted = replica.digests().note(logged.index(), required, store);
       Batch own = store.batch();
       results.add(replica.applier().apply(store, own, logged.index(), command));
       own.commit(logged.index());
       replica.treesChanged();
+      if (noted) {
+        DigestComparison.afterUse(replica, logged.index());
+      }
     }
     if (shared != null) {
       shared.commit(lastIndex);
@@ -135,6 +146,8 @@ final class ShardMachine implements StateMachine<Long> {
     stalled = !Trees.ready(replica.store(), trees);
     if (stalled) {
       LOG.debug("Shard {} waits for trees {}", replica.shard(), trees);
+      Failpoints.reach("switch.stalled");
+      replica.unfinished().changed();
       Trees.failure(replica.store(), trees).ifPresent(replica::refetch);
     }
     return !stalled;
@@ -168,6 +181,11 @@ final class ShardMachine implements StateMachine<Long> {
   @Override
   public boolean shortOfDisk() {
     return replica.disks().isShort();
+  }
+
+  @Override
+  public int unfinishedWork() {
+    return replica.unfinished().count();
   }
 
   @Override

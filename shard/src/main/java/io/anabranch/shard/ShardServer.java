@@ -12,12 +12,10 @@ import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.leader.LeaderEndpoints;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
-import io.anabranch.shard.state.Trees;
+import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.PeerRequests.Possession;
 import io.anabranch.shard.term.Term;
 import io.anabranch.store.Storage;
-import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,22 +126,19 @@ public final class ShardServer implements AutoCloseable {
     registrations.add(
         transport.serve(
             group,
-            PeerRequests.HasTrees.class,
+            PeerRequests.ReadProgress.class,
             peers,
             (_, request) ->
-                CompletableFuture.supplyAsync(() -> possession(request.trees()), loop)));
+                CompletableFuture.supplyAsync(
+                    () -> TreeProgress.of(replica.store(), request.trees()), loop)));
     registrations.add(
         transport.serve(
             group,
             PeerRequests.ReadDigests.class,
             peers,
             (_, request) ->
-                CompletableFuture.supplyAsync(
-                    () ->
-                        new PeerRequests.Digests(
-                            replica.store().appliedIndex() >= request.logIndex(),
-                            replica.digests().at(request.logIndex())),
-                    loop)));
+                CompletableFuture.completedFuture(request.logIndex())
+                    .thenComposeAsync(this::digestsAt, loop)));
     registrations.add(
         transport.receive(
             group,
@@ -166,12 +161,11 @@ public final class ShardServer implements AutoCloseable {
             (_, pressure) -> loop.execute(() -> replica.store().reportPressure(pressure.ratio()))));
   }
 
-  private Possession possession(List<TreeId> trees) {
-    if (Trees.ready(replica.store(), trees)) {
-      return Possession.READY;
-    }
-    return Trees.failure(replica.store(), trees).isPresent()
-        ? Possession.FAILED
-        : Possession.BUILDING;
+  private CompletableFuture<PeerRequests.Digests> digestsAt(long index) {
+    boolean applied = replica.store().appliedIndex() >= index;
+    return replica
+        .digests()
+        .at(index)
+        .thenApply(digest -> new PeerRequests.Digests(applied, digest.orElse(null)));
   }
 }

@@ -4,7 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** How far this replica is with one tree. Rows and bytes count the source. */
 public record BuildProgress(
-    Phase phase, long rowsDone, long rowsTotal, long bytesDone, @Nullable String failure) {
+    Phase phase,
+    long rowsDone,
+    long rowsVerified,
+    long rowsTotal,
+    long bytesDone,
+    @Nullable String failure) {
   /** The steps of a build. COMPLETE is after the tree was read back and found right. */
   public enum Phase {
     BUILDING,

@@ -12,6 +12,7 @@ import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.CallException;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.state.Trees;
 import java.time.Duration;
 import java.util.List;
@@ -147,7 +148,8 @@ final class FeedWriter {
 
   private boolean takeBuiltShadows() {
     if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
-      shadowsBuilt = host.shard().awaitTrees(host.data().tables().shadowTrees());
+      shadowsBuilt =
+          host.shard().awaitTrees(host.data().tables().shadowTrees(), BuildQuorum.MAJORITY);
     }
     boolean built = shadowsBuilt.state() == Future.State.SUCCESS;
     if (built) {

@@ -4,6 +4,7 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -52,7 +53,7 @@ final class Promoter {
         .forEach(this::forget);
     due.forEach((command, trees) -> {
       if (!awaited.containsKey(command)) {
-        CompletableFuture<Void> built = host.shard().awaitTrees(trees);
+        CompletableFuture<Void> built = host.shard().awaitTrees(trees, BuildQuorum.MAJORITY);
         awaited.put(command, built);
         built.whenComplete((_, failure) -> {
           if (failure == null) {

@@ -10,6 +10,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
@@ -100,6 +101,11 @@ public final class ProductionRole implements ShardRole {
   @Override
   public long mark(Batch batch, long cutId, long epochMillis) {
     return data().record(batch, new LogEvent.Marker(cutId), epochMillis);
+  }
+
+  @Override
+  public BuildQuorum switchQuorum() {
+    return BuildQuorum.MAJORITY;
   }
 
   @Override

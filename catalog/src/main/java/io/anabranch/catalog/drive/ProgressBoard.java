@@ -4,6 +4,7 @@ import io.anabranch.api.Operation;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,12 @@ public final class ProgressBoard {
 
   private final Map<String, Activity> activities = new ConcurrentHashMap<>();
   private final Map<String, String> troubles = new ConcurrentHashMap<>();
+  private final Map<String, Forecast.Estimate> estimates = new ConcurrentHashMap<>();
+
+  /** Returns which shard a switch's build waits for, or null if it waits for none. */
+  public Forecast.@Nullable Estimate estimateOf(String taskId) {
+    return estimates.get(taskId);
+  }
 
   /** Returns why a task is held up, or null if it is not. */
   public @Nullable String troubleOf(String taskId) {
@@ -41,6 +48,11 @@ public final class ProgressBoard {
     troubles.remove(task.id());
   }
 
+  void forecast(Task task, Optional<Forecast.Estimate> estimate) {
+    estimate.ifPresentOrElse(
+        known -> estimates.put(task.id(), known), () -> estimates.remove(task.id()));
+  }
+
   /** Says why a task is held up, and keeps its figures. */
   void explain(Task task, String text) {
     Activity last = of(task.id());
@@ -49,10 +61,12 @@ public final class ProgressBoard {
         new Activity(
             text, last.done(), last.total(), last.unit(), last.verifying(), last.report()));
     troubles.put(task.id(), text);
+    estimates.remove(task.id());
   }
 
   void clear(Task task) {
     activities.remove(task.id());
+    estimates.remove(task.id());
     troubles.remove(task.id());
   }
 }

@@ -74,6 +74,7 @@ final class SwitchDriver {
   private final Task task;
   private final DatabaseId database;
   private final Shards shards;
+  private final Forecast forecast = new Forecast();
 
   SwitchDriver(Leader leader, CutGuard cuts, Task task) {
     this.leader = leader;
@@ -250,6 +251,7 @@ final class SwitchDriver {
             .mapToLong(Progress::longestBlockMicros)
             .reduce(change.longestBlockMicros(), Math::max);
     var report = new SwitchReport(perShard, change.attempts(), longestBlock);
+    leader.board().forecast(task, forecast.update(reports, leader.scheduler().nanos()));
     boolean verifying = !any(reports, Phase.BUILDING) && any(reports, Phase.VERIFYING);
     leader
         .board()

@@ -6,6 +6,7 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Problem;
+import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.ProgressBoard;
@@ -153,6 +154,7 @@ final class MergeReports {
                 .toList()
             : report.shards();
     Failure failure = merge.standing().failure();
+    Forecast.Estimate forecast = merge.isOpen() ? leader.board().estimateOf(merge.taskId()) : null;
     return new MergeStatus(
         merge.state() == State.BUILDING && live.verifying() ? State.VERIFYING : merge.state(),
         report.rowsCopied(),
@@ -185,7 +187,9 @@ final class MergeReports {
         isUnderReview(merge)
             ? rows.misfitCount()
             : shards.stream().mapToLong(MergeStatus.Shard::misfitRows).sum(),
-        leader.board().troubleOf(merge.isOpen() ? merge.taskId() : merge.adoptionId()));
+        leader.board().troubleOf(merge.isOpen() ? merge.taskId() : merge.adoptionId()),
+        forecast == null ? null : forecast.secondsLeft(),
+        forecast == null ? null : forecast.slowest());
   }
 
   private static boolean isSettled(CatalogState state, Merge merge) {

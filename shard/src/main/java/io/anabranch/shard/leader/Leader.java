@@ -19,6 +19,7 @@ import io.anabranch.shard.exec.ScanQueue;
 import io.anabranch.shard.exec.Statements;
 import io.anabranch.shard.failover.Orphans;
 import io.anabranch.shard.failover.Succession;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.switching.Gates;
@@ -100,20 +101,21 @@ public final class Leader {
 
   /** Saves the open transactions for the next leader, or declines the handover. */
   public CompletableFuture<Boolean> beforeHandOver(StateMachine.HandoverCause cause) {
-    return track(succession.prepare(cause)).exceptionally(_ -> true);
+    return track(switches.handOver(cause, () -> succession.prepare(cause)))
+        .exceptionally(_ -> true);
   }
 
   public boolean switching() {
     return !gates.isEmpty();
   }
 
-  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees) {
-    return track(survey.awaitTrees(trees));
+  public CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum) {
+    return track(survey.awaitTrees(trees, quorum));
   }
 
   /** Says that a build changed phase, or that the role applied a command. */
   public void treesChanged() {
-    term.later(switches::changed);
+    switches.changed();
   }
 
   /** Ends the term. Whoever still waits is told to ask the next leader. */

@@ -36,16 +36,13 @@ public interface ShardHost {
    */
   CompletableFuture<Void> confirmLeadership();
 
-  /**
-   * Completes on the loop once the trees are complete or staged here and on a majority; it waits a
-   * while for all.
-   */
-  CompletableFuture<Void> awaitTrees(Set<TreeId> trees);
+  /** Completes on the loop once the trees are complete or staged on a quorum. */
+  CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum);
 
   /** Returns whether a switch is armed, or being armed, for any database. */
   boolean switching();
 
-  /** Looks again at a command that was waiting for trees. */
+  /** Looks again at a command that was waiting for trees, and at the role's unfinished work. */
   void retryApply();
 
   /** Gives up this replica's data and fetches a snapshot from the leader. */

@@ -53,6 +53,17 @@ public interface ShardRole extends AutoCloseable {
   /** Logs a cut's marker and returns its position. */
   long mark(Batch batch, long cutId, long epochMillis);
 
+  /** Returns the replicas that must have built a switch's trees before it swaps. */
+  BuildQuorum switchQuorum();
+
+  /**
+   * Counts the builds and copies, other than those of switches, that clients wait for and that this
+   * replica lacks. The lead goes to a replica with fewer.
+   */
+  default int unfinishedWork() {
+    return 0;
+  }
+
   void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);
 
   void cancelSwitch(Batch batch, DatabaseId id, long epochMillis);

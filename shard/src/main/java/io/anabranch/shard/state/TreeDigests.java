@@ -1,37 +1,81 @@
 package io.anabranch.shard.state;
 
+import com.google.common.hash.Hashing;
+import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
-import java.util.List;
+import io.anabranch.store.TreeReader;
+import java.util.Collection;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
-/** The digests that this replica noted at the last few {@link ShardCommand.Digest} entries. */
+/** What some trees held on this replica, just before each of the last entries that named them. */
 public final class TreeDigests {
-  private static final int KEPT = 64;
+  private static final int KEPT = 1024;
 
-  /** What one tree held. */
+  /** The sum over some trees. */
   public record Digest(long count, long hash, long misfits) {}
 
-  private final NavigableMap<Long, List<Digest>> byIndex = new TreeMap<>();
+  private final Executor offLoop;
+  private final NavigableMap<Long, CompletableFuture<Optional<Digest>>> byIndex = new TreeMap<>();
 
-  /** Returns the digests, or null if the entry is not applied, or the trees were not complete. */
-  public @Nullable List<Digest> at(long logIndex) {
-    return byIndex.get(logIndex);
+  /** Digests are read by the executor, since that takes longer the more trees there are. */
+  public TreeDigests(Executor offLoop) {
+    this.offLoop = offLoop;
   }
 
-  void note(long logIndex, List<TreeId> trees, Store store) {
-    if (Trees.complete(store, trees)) {
-      byIndex.put(
-          logIndex,
-          trees.stream()
-              .map(tree -> store.tree(tree, null))
-              .map(tree -> new Digest(tree.count(), tree.digest(), tree.misfitCount()))
-              .toList());
-      if (byIndex.size() > KEPT) {
-        byIndex.pollFirstEntry();
-      }
+  /** Gives nothing if the entry was not applied since the store opened, or a tree was missing. */
+  public CompletableFuture<Optional<Digest>> at(long logIndex) {
+    return byIndex.getOrDefault(logIndex, CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /** Notes the trees as they are now, if they are complete, and returns whether it did. */
+  public boolean note(long logIndex, Collection<TreeId> trees, Store store) {
+    if (trees.isEmpty() || !Trees.complete(store, trees)) {
+      return false;
     }
+    Snapshot snapshot = store.snapshot();
+    byIndex.put(
+        logIndex,
+        CompletableFuture.supplyAsync(
+                () -> {
+                  try (snapshot) {
+                    return Optional.of(sum(snapshot, trees));
+                  }
+                },
+                offLoop)
+            .exceptionally(_ -> Optional.empty()));
+    if (byIndex.size() > KEPT) {
+      byIndex.pollFirstEntry();
+    }
+    return true;
+  }
+
+  /** Forgets every note, because the store that they describe was replaced. */
+  public void clear() {
+    byIndex.clear();
+  }
+
+  private static Digest sum(StoreReader store, Collection<TreeId> trees) {
+    long count = 0;
+    long hash = 0;
+    long misfits = 0;
+    for (TreeId id : trees) {
+      TreeReader tree = store.tree(id, null);
+      count += tree.count();
+      misfits += tree.misfitCount();
+      hash +=
+          Hashing.farmHashFingerprint64()
+              .newHasher()
+              .putLong(id.value())
+              .putLong(tree.digest())
+              .hash()
+              .asLong();
+    }
+    return new Digest(count, hash, misfits);
   }
 }

@@ -62,6 +62,7 @@ final class Attempt {
   private final DatabaseId database;
   private final long switchId;
   private final long number;
+  private final long startNanos;
   private final SchemaChange change;
   private final boolean resets;
   private final FitCheck check;
@@ -82,6 +83,7 @@ final class Attempt {
     this.database = database;
     this.switchId = record.switchId();
     this.number = number;
+    this.startNanos = term.nanos();
     this.change = record.change();
     this.resets = record.activePlan().resets();
     this.check = new FitCheck(term, transactions.locks(), database, record.activePlan());
@@ -93,6 +95,11 @@ final class Attempt {
 
   boolean resets() {
     return resets;
+  }
+
+  /** One that has outlasted its limit may be waiting for a shard that is down. */
+  boolean aboutToSwap() {
+    return term.nanos() - startNanos < ARMED_LIMIT.toNanos() && shadowsComplete();
   }
 
   long switchId() {
@@ -291,7 +298,9 @@ final class Attempt {
   }
 
   private boolean shadowsComplete() {
-    Database present = term.database(database);
-    return present.switchPlanned() && Trees.complete(term.shard().store(), present.switchTrees());
+    Database present = term.shard().role().database(database);
+    return present != null
+        && present.switchPlanned()
+        && Trees.complete(term.shard().store(), present.switchTrees());
   }
 }

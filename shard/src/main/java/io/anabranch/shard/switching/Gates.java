@@ -58,6 +58,11 @@ public final class Gates implements CommitGate {
     return attempts.get(database);
   }
 
+  /** Returns whether an attempt is likely to swap on this leader in a moment. */
+  boolean aboutToSwap() {
+    return attempts.values().stream().anyMatch(Attempt::aboutToSwap);
+  }
+
   public boolean isEmpty() {
     return attempts.isEmpty();
   }

@@ -10,44 +10,54 @@ import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.protocol.SwitchRequests.Wait;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.state.Trees;
+import io.anabranch.shard.switching.PeerProgress.Outlook;
 import io.anabranch.shard.term.Term;
-import io.anabranch.store.BuildProgress;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
-import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How far a switch's shadows are from being ready: built here, built on a majority, and found the
- * same. Each leader finds that out for itself, which takes one log entry.
+ * How far a switch's shadows are from being ready: built here, built on the role's quorum, and
+ * found the same there. Each leader finds that out for itself, which takes at most one log entry.
  */
 final class Readiness {
   private static final int MISFITS_LISTED = 100;
 
-  /** The check of one set of trees. The role may replace a switch's trees until it is armed. */
-  private static final class Verification {
+  private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
+
+  /** What is known of one set of trees. The role may replace a switch's trees until it is armed. */
+  private static final class Shadows {
     final Set<TreeId> trees;
-    final CompletableFuture<Void> quorum;
+    final PeerProgress peers;
+
+    /** Null until the trees are complete here. */
+    @Nullable CompletableFuture<Void> quorum;
+
     Phase phase = Phase.VERIFYING;
 
-    Verification(Set<TreeId> trees, CompletableFuture<Void> quorum) {
+    Shadows(Set<TreeId> trees, PeerProgress peers) {
       this.trees = trees;
-      this.quorum = quorum;
+      this.peers = peers;
     }
   }
 
   private final Term term;
   private final ReplicaSurvey survey;
   private final Runnable onChange;
-  private final Map<DatabaseId, Verification> verifications = new HashMap<>();
+  private final Map<DatabaseId, Shadows> known = new HashMap<>();
 
   Readiness(Term term, ReplicaSurvey survey, Runnable onChange) {
     this.term = term;
@@ -63,50 +73,54 @@ final class Readiness {
       return Phase.BUILDING;
     }
     Set<TreeId> trees = database.switchTrees();
-    if (Trees.failure(store, trees).isPresent()) {
-      return Phase.FAILED;
-    }
     if (!Trees.complete(store, trees)) {
-      return trees.stream()
-              .anyMatch(tree -> store.progress(tree).phase() == BuildProgress.Phase.BUILDING)
-          ? Phase.BUILDING
-          : Phase.VERIFYING;
+      return Trees.failure(store, trees).isPresent() ? Phase.FAILED : Phase.BUILDING;
     }
-    Verification verification = verifications.get(id);
-    return (verification != null && verification.trees.equals(trees)
-            ? verification
-            : verify(id, trees))
-        .phase;
+    Shadows shadows = shadows(id, trees);
+    if (shadows.quorum == null) {
+      verify(shadows);
+    }
+    return shadows.phase;
   }
 
   /**
-   * Reports on an active switch. A row counts as copied in step with all the trees it goes into.
+   * Reports on an active switch.
+   *
+   * @param obstacle what it waits for, if the shadows are ready and the shard is not
    */
-  Progress progress(DatabaseId id, Phase phase, Misfit.Listing misfits, long longestBlockMicros) {
+  Progress progress(
+      DatabaseId id, Phase phase, @Nullable String obstacle, long longestBlockMicros) {
     Database database = term.database(id);
     Store store = term.shard().store();
     Set<TreeId> trees = database.switchPlanned() ? database.switchTrees() : Set.of();
-    long done = 0;
-    long total = 0;
-    long tableRows = 0;
-    long largest = 0;
-    long bytes = 0;
-    for (TreeId tree : trees) {
-      BuildProgress build = store.progress(tree);
-      done += build.rowsDone();
-      total += build.rowsTotal();
-      bytes += build.bytesDone();
-      largest = Math.max(largest, build.rowsTotal());
-      tableRows += store.forest().trees().get(tree) instanceof TreeDef.Rows ? build.rowsTotal() : 0;
+    Outlook outlook;
+    Phase shown = phase;
+    if (obstacle != null) {
+      outlook = new Outlook(TreeProgress.of(store, trees), new Wait(1, obstacle));
+    } else if (phase != Phase.BUILDING && phase != Phase.VERIFYING) {
+      outlook = new Outlook(TreeProgress.of(store, trees), null);
+    } else if (!database.switchPlanned()) {
+      outlook = new Outlook(TreeProgress.of(store, trees), new Wait(0, "the feed to catch up"));
+    } else {
+      outlook = shadows(id, trees).peers.look(quorum());
+      shown = outlook.progress().copying() ? Phase.BUILDING : Phase.VERIFYING;
     }
-    long rows = Math.max(tableRows, largest);
-    long copied = done >= total ? rows : (long) ((double) rows * done / total);
     String failure =
         phase == Phase.FAILED
             ? Trees.failure(store, trees)
                 .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
             : null;
-    return new Progress(phase, copied, rows, bytes, misfits, 0, longestBlockMicros, failure);
+    TreeProgress built = outlook.progress();
+    return new Progress(
+        shown,
+        built.rowsCopied(),
+        built.rowsTotal(),
+        built.bytes(),
+        Misfit.Listing.NONE,
+        0,
+        longestBlockMicros,
+        failure,
+        outlook.awaited());
   }
 
   /** Lists the misfits as of now. On a branch that may take a scan, so it runs off the loop. */
@@ -147,31 +161,48 @@ final class Readiness {
   }
 
   void forget(DatabaseId id) {
-    Verification dropped = verifications.remove(id);
-    if (dropped != null) {
+    Shadows dropped = known.remove(id);
+    if (dropped != null && dropped.quorum != null) {
       dropped.quorum.cancel(false);
     }
   }
 
-  private Verification verify(DatabaseId id, Set<TreeId> trees) {
-    forget(id);
+  private BuildQuorum quorum() {
+    return term.shard().role().switchQuorum();
+  }
+
+  private Shadows shadows(DatabaseId id, Set<TreeId> trees) {
+    Shadows shadows = known.get(id);
+    if (shadows == null || !shadows.trees.equals(trees)) {
+      forget(id);
+      shadows = new Shadows(trees, new PeerProgress(term.shard(), survey, trees));
+      known.put(id, shadows);
+    }
+    return shadows;
+  }
+
+  private void verify(Shadows shadows) {
     Failpoints.reach("switch.built");
-    var verification = new Verification(trees, survey.awaitTrees(trees));
-    verifications.put(id, verification);
-    verification
-        .quorum
-        .thenCompose(_ -> survey.compare(trees))
+    CompletableFuture<Void> built = survey.awaitTrees(shadows.trees, quorum());
+    shadows.quorum = built;
+    Runnable again =
+        () -> {
+          shadows.quorum = null;
+          onChange.run();
+        };
+    built
+        .thenCompose(_ -> survey.compare(shadows.trees, quorum()))
         .thenAccept(agreement -> {
           switch (agreement) {
             case AGREED -> {
-              verification.phase = Phase.READY;
+              shadows.phase = Phase.READY;
               Failpoints.reach("switch.ready");
             }
-            case DISAGREED -> verification.phase = Phase.FAILED;
-            case TOO_FEW -> verifications.remove(id, verification);
+            case DISAGREED -> shadows.phase = Phase.FAILED;
+            case TIED -> term.schedule(TIE_PAUSE, again);
+            case TOO_FEW -> term.later(again);
           }
-          term.later(onChange);
+          onChange.run();
         });
-    return verification;
   }
 }

@@ -8,6 +8,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
@@ -19,10 +20,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the catalog's {@link SwitchRequests}. */
 public final class Switches {
   private static final int MAX_WATCH_MILLIS = 10_000;
+
+  /** Raft gives a handover up before this. */
+  private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
 
   private record Watcher(DatabaseId database, long switchId, CompletableFuture<Void> woken) {}
 
@@ -34,6 +40,8 @@ public final class Switches {
   private final Riders riders;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
+  private int handovers;
+  private boolean lookDue;
 
   public Switches(
       Term term,
@@ -77,8 +85,7 @@ public final class Switches {
                         term.shard().shard(),
                         term.database(id).schema().version(),
                         request.plan().fromVersion());
-            return CompletableFuture.completedFuture(
-                new Progress(Phase.FAILED, 0, 0, 0, Misfit.Listing.NONE, 0, 0, failure));
+            return CompletableFuture.completedFuture(Progress.of(Phase.FAILED, failure));
           }
           Attempt late = gates.attempt(id);
           if (late != null && late.switchId() < request.switchId()) {
@@ -132,9 +139,7 @@ public final class Switches {
     arming.put(id, done);
     return gates
         .start(id, record, request.attempt())
-        .arm(
-            readiness.progress(id, Phase.READY, Misfit.Listing.NONE, 0).rowsTotal(),
-            () -> readiness.misfits(id))
+        .arm(readiness.progress(id, Phase.READY, null, 0).rowsTotal(), () -> readiness.misfits(id))
         .whenComplete((_, _) -> {
           arming.remove(id);
           term.later(() -> done.complete(null));
@@ -193,8 +198,7 @@ public final class Switches {
         .thenCompose(_ -> {
           SwitchRecord record = term.state().switchOf(id);
           if (term.shard().role().database(id) == null) {
-            return CompletableFuture.completedFuture(
-                new Progress(Phase.CANCELLED, 0, 0, 0, Misfit.Listing.NONE, 0, 0, null));
+            return CompletableFuture.completedFuture(Progress.of(Phase.CANCELLED, null));
           }
           if (record.active() && record.switchId() == request.switchId()) {
             return finish(
@@ -216,8 +220,43 @@ public final class Switches {
         });
   }
 
-  /** Looks again at builds, and at those who watch them. */
+  /**
+   * Keeps a handover and an attempt apart, since a write could otherwise wait for one and then the
+   * other. Only a handover that was asked for, or that trouble forces, may fall inside an attempt.
+   */
+  public CompletableFuture<Boolean> handOver(
+      HandoverCause cause, Supplier<CompletableFuture<Boolean>> prepare) {
+    if (cause.canWait() && gates.aboutToSwap()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return prepare
+        .get()
+        .thenApply(prepared -> {
+          if (!prepared || (cause.canWait() && gates.aboutToSwap())) {
+            return false;
+          }
+          Failpoints.reach("switch.handing-over");
+          handovers++;
+          term.schedule(
+              HANDOVER_TIME,
+              () -> {
+                handovers--;
+                changed();
+              });
+          return true;
+        });
+  }
+
+  /** Looks again at builds, and at those who watch them, once for any number of calls in a task. */
   public void changed() {
+    if (!lookDue && !watchers.isEmpty()) {
+      lookDue = true;
+      term.later(this::wakeWatchers);
+    }
+  }
+
+  private void wakeWatchers() {
+    lookDue = false;
     for (Watcher watcher : List.copyOf(watchers)) {
       if (!underWay(watcher)) {
         watcher.woken().complete(null);
@@ -250,7 +289,7 @@ public final class Switches {
           if (phase(id, request.switchId()) == Phase.ARMED
               && record.attempt() != request.attempt()) {
             return CompletableFuture.completedFuture(
-                readiness.progress(id, Phase.READY, Misfit.Listing.NONE, longestBlockMicros(id)));
+                readiness.progress(id, Phase.READY, null, longestBlockMicros(id)));
           }
           return progress(id, request.switchId());
         });
@@ -277,9 +316,16 @@ public final class Switches {
       return record.phase();
     }
     Phase built = readiness.phase(id);
+    return built == Phase.READY && obstacleToArming(id) != null ? Phase.VERIFYING : built;
+  }
+
+  private @Nullable String obstacleToArming(DatabaseId id) {
     // Until a large commit is drained the shadows lack its rows, and may show misfits that are
     // none.
-    return built == Phase.READY && transactions.putOffByLargeCommit(id) ? Phase.VERIFYING : built;
+    if (transactions.putOffByLargeCommit(id)) {
+      return "a large transaction to end";
+    }
+    return handovers > 0 ? "a change of leader to end" : null;
   }
 
   private CompletableFuture<Progress> report(DatabaseId id, long switchId) {
@@ -294,24 +340,16 @@ public final class Switches {
       long position = phase == Phase.SWAPPED ? record.history().position() : 0;
       long block = record.switchId() == switchId ? longestBlockMicros(id) : 0;
       return CompletableFuture.completedFuture(
-          new Progress(phase, rows, rows, 0, Misfit.Listing.NONE, position, block, null));
+          new Progress(phase, rows, rows, 0, Misfit.Listing.NONE, position, block, null, null));
     }
-    Progress built = readiness.progress(id, phase, Misfit.Listing.NONE, longestBlockMicros(id));
-    if (phase != Phase.READY) {
-      return CompletableFuture.completedFuture(built);
-    }
-    return readiness
-        .misfits(id)
-        .thenApply(misfits ->
-            new Progress(
-                phase,
-                built.rowsCopied(),
-                built.rowsTotal(),
-                built.bytesCopied(),
-                misfits,
-                0,
-                built.longestBlockMicros(),
-                null));
+    String obstacle =
+        phase == Phase.VERIFYING && readiness.phase(id) == Phase.READY
+            ? obstacleToArming(id)
+            : null;
+    Progress built = readiness.progress(id, phase, obstacle, longestBlockMicros(id));
+    return phase == Phase.READY
+        ? readiness.misfits(id).thenApply(built::with)
+        : CompletableFuture.completedFuture(built);
   }
 
   private long longestBlockMicros(DatabaseId id) {

@@ -10,6 +10,7 @@ import io.anabranch.protocol.sql.StampRequests.Stamp;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,24 +67,14 @@ public final class PeerRequests {
   /** All the waits on one shard. */
   public record Waits(List<WaitsFor> edges) {}
 
-  /** Asks a replica whether it has some trees. */
-  public record HasTrees(List<TreeId> trees) implements Request<Possession> {}
+  /** Asks a replica how far it is with some trees. */
+  public record ReadProgress(List<TreeId> trees) implements Request<TreeProgress> {}
 
-  /** Whether a replica has some trees. */
-  public enum Possession {
-    @WireTag(0x066f91)
-    READY,
-    @WireTag(0x38ef37)
-    BUILDING,
-    @WireTag(0x4e0f05)
-    FAILED
-  }
-
-  /** Asks a replica what it noted at a digest entry. */
+  /** Asks a replica what it noted of the trees that an entry names. */
   public record ReadDigests(long logIndex) implements Request<Digests> {}
 
-  /** The digests are null if the entry is not applied, or found the trees incomplete. */
-  public record Digests(boolean applied, @Nullable List<TreeDigests.Digest> digests) {}
+  /** The digest is null if the entry is not applied, or found the trees incomplete. */
+  public record Digests(boolean applied, TreeDigests.@Nullable Digest digest) {}
 
   /** Tells a replica that its trees differ from those of a majority. */
   public record Discard(String reason) implements Message {}

@@ -40,7 +40,8 @@ class ApplierTest {
   private final Storage storage = Storage.start(64 << 20, scheduler);
   private final CountingRole role = new CountingRole();
   private final ShardState state = new ShardState();
-  private final Applier applier = new Applier(state, role, new TreeDigests(), new Versions());
+  private final Applier applier =
+      new Applier(state, role, new TreeDigests(Runnable::run), new Versions());
   private Store store;
 
   @BeforeEach

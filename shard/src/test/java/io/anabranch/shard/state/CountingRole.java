@@ -8,6 +8,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.role.TableReader;
@@ -123,6 +124,11 @@ final class CountingRole implements ShardRole, Database {
 
   @Override
   public void admit(DatabaseId id, long bytes) {}
+
+  @Override
+  public BuildQuorum switchQuorum() {
+    return BuildQuorum.MAJORITY;
+  }
 
   @Override
   public void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {}

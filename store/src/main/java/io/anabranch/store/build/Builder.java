@@ -201,6 +201,7 @@ public final class Builder {
             new BuildProgress(
                 BuildProgress.Phase.FAILED,
                 last.rowsDone(),
+                0,
                 last.rowsTotal(),
                 last.bytesDone(),
                 reason)));
@@ -226,7 +227,12 @@ public final class Builder {
     if (tree != null && tree.spaces() != null) {
       Effort effort = ledger.shape().effort(id);
       return new BuildProgress(
-          BuildProgress.Phase.COMPLETE, effort.rows(), effort.rows(), effort.bytes(), null);
+          BuildProgress.Phase.COMPLETE,
+          effort.rows(),
+          effort.rows(),
+          effort.rows(),
+          effort.bytes(),
+          null);
     }
     BuildProgress failed = failures.get(id);
     if (failed != null) {
@@ -238,7 +244,7 @@ public final class Builder {
       return job.progress();
     }
     long rows = build == null ? 0 : build.input().tally().count();
-    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, rows, 0, null);
+    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, 0, rows, 0, null);
   }
 
   /** Stops every job where it is. Any thread. */

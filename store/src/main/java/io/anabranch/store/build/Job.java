@@ -111,7 +111,7 @@ final class Job {
     if (small) {
       verifier.verifyInPlace();
     } else {
-      verifier.verifyFiles();
+      verifier.verifyFiles(meter);
     }
     Failpoints.reach("build.verified");
     LOG.info(

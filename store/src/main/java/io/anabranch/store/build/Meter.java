@@ -10,6 +10,7 @@ final class Meter {
   private final long rowsTotal;
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong verifiedRows = new AtomicLong();
 
   Meter(long rowsTotal, Counter builtRows) {
     this.builtRows = builtRows;
@@ -55,10 +56,16 @@ final class Meter {
     }
   }
 
+  /** Counts one of so many pieces as read back. */
+  void verifiedOneOf(int pieces) {
+    verifiedRows.addAndGet(rowsTotal / pieces);
+  }
+
   BuildProgress report(BuildProgress.Phase phase) {
     return new BuildProgress(
         phase,
         phase == BuildProgress.Phase.BUILDING ? rows.get() : rowsTotal,
+        verifiedRows.get(),
         rowsTotal,
         bytes.get(),
         null);

@@ -77,12 +77,12 @@ final class Verifier {
   }
 
   /** Reads a build that has a family of its own from that family's files. */
-  void verifyFiles() {
+  void verifyFiles(Meter meter) {
     Moment moment =
         crew.workers()
             .chore(() -> rocks.call(_ -> workshop.once("moment", Moment.class, this::moment)));
     List<Piece> pieces = moment.pieces();
-    List<Tally> tallies = crew.runAll(pieces.size(), i -> read(moment, i));
+    List<Tally> tallies = crew.runAll(pieces.size(), i -> read(moment, i, meter));
     Map<Space, Tally> found = new HashMap<>();
     for (int i = 0; i < pieces.size(); i++) {
       found.merge(pieces.get(i).space(), tallies.get(i), Tally::plus);
@@ -125,7 +125,7 @@ final class Verifier {
     return tallies;
   }
 
-  private Tally read(Moment moment, int number) {
+  private Tally read(Moment moment, int number, Meter meter) {
     Piece piece = moment.pieces().get(number);
     Tally tally =
         workshop.once(
@@ -140,6 +140,7 @@ final class Verifier {
                         piece.range(),
                         moment.sequence()),
                     crew.shift()));
+    meter.verifiedOneOf(moment.pieces().size());
     Failpoints.reach("build.piece-read");
     return tally;
   }

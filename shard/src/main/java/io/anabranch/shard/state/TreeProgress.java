@@ -1,0 +1,51 @@
+package io.anabranch.shard.state;
+
+import io.anabranch.store.BuildProgress;
+import io.anabranch.store.Store;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import java.util.Collection;
+
+/**
+ * How far one replica is with some trees. A row counts as copied in step with all the trees that it
+ * goes into.
+ *
+ * @param ready whether each tree is complete or staged
+ * @param copying whether any tree has yet to start being read back
+ * @param done the share of all the work, reading back included
+ */
+public record TreeProgress(
+    boolean ready, boolean copying, long rowsCopied, long rowsTotal, long bytes, double done) {
+  /** Reading back takes about this share of a build's processor time (journal/builder.md). */
+  private static final double READ_BACK_SHARE = 1.0 / 6;
+
+  public static TreeProgress of(Store store, Collection<TreeId> trees) {
+    long copied = 0;
+    long verified = 0;
+    long total = 0;
+    long tableRows = 0;
+    long largest = 0;
+    long bytes = 0;
+    boolean copying = false;
+    for (TreeId tree : trees) {
+      BuildProgress build = store.progress(tree);
+      copied += build.rowsDone();
+      verified += build.rowsVerified();
+      total += build.rowsTotal();
+      bytes += build.bytesDone();
+      copying |= build.phase() == BuildProgress.Phase.BUILDING;
+      largest = Math.max(largest, build.rowsTotal());
+      tableRows += store.forest().trees().get(tree) instanceof TreeDef.Rows ? build.rowsTotal() : 0;
+    }
+    long rows = Math.max(tableRows, largest);
+    boolean ready = Trees.ready(store, trees);
+    double work = copied * (1 - READ_BACK_SHARE) + verified * READ_BACK_SHARE;
+    return new TreeProgress(
+        ready,
+        copying && !ready,
+        copied >= total ? rows : (long) ((double) rows * copied / total),
+        rows,
+        bytes,
+        ready ? 1 : work / Math.max(1, total));
+  }
+}
