@@ -11,6 +11,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Times the standard change on one store, without the layers above it, under 1,000 writes a second
@@ -52,20 +54,24 @@ final class BuildBenchmark {
           Type.TEXT);
   private static final Layout LAYOUT = layout(TYPES);
   private static final RowCodec CODEC = new RowCodec(LAYOUT);
-  private static final List<String> WORDS =
-      List.of(
-          "freight fuel surcharge pallet customs demurrage harbor storage insurance handling container express"
-              .split(" "));
+  private static final List<String> SERVICES =
+      words("Freight Surcharge Demurrage Drayage Customs Handling Detention Storage Insurance");
+  private static final List<String> PORTS =
+      words("CNSHA SGSIN NLRTM USLAX DEHAM BEANR KRPUS AEJEA USNYC HKHKG ESVLC GBFXT BRSSZ INNSA");
+  private static final List<String> OWNERS = words("MSKU MSCU CMAU HLXU TGHU OOLU");
+  private static final List<String> STATUSES =
+      words("paid invoiced pending overdue disputed refunded");
+  private static final List<String> CURRENCIES = words("USD EUR GBP CNY SGD JPY");
   private static final Map<TreeId, TreeDef> TABLE =
       Map.of(ROOT, new TreeDef.Root(LAYOUT), INDEX, index(ROOT, false, 0, 2));
 
   private final Replica replica;
   private final long rows;
-  private final int memoWords;
+  private final int memos;
   private final RandomGenerator random = new SplittableRandom(1);
 
-  private BuildBenchmark(Replica replica, long rows, int memoWords) {
-    this.memoWords = memoWords;
+  private BuildBenchmark(Replica replica, long rows, int memos) {
+    this.memos = memos;
     this.replica = replica;
     this.rows = rows;
   }
@@ -75,12 +81,13 @@ final class BuildBenchmark {
     try (Replica replica = new Replica(Path.of(arguments[0]), storage)) {
       BuildBenchmark benchmark =
           new BuildBenchmark(
-              replica, Long.parseLong(arguments[1]), arguments[4].equals("wide") ? 115 : 5);
+              replica, Long.parseLong(arguments[1]), arguments[4].equals("wide") ? 22 : 1);
       if (arguments[4].equals("reshape")) {
         benchmark.timeReshapes();
         return;
       }
       benchmark.load();
+      replica.store.flush();
       for (int i = 0; i < Integer.parseInt(arguments[3]); i++) {
         benchmark.measure(arguments[4]);
       }
@@ -108,25 +115,37 @@ final class BuildBenchmark {
         unique);
   }
 
+  private static List<String> words(String text) {
+    return List.of(text.split(" "));
+  }
+
+  private static String skewed(List<String> words, RandomGenerator random) {
+    return words.get(random.nextInt(1 + random.nextInt(words.size())));
+  }
+
+  private String memo() {
+    return skewed(SERVICES, random)
+        + (" " + skewed(PORTS, random) + "-" + PORTS.get(random.nextInt(PORTS.size())))
+        + (" BL" + random.nextInt(100_000_000, 1_000_000_000))
+        + (" " + skewed(OWNERS, random) + random.nextInt(1_000_000, 10_000_000));
+  }
+
+  /** The rows are like those of the standard table in {@code anabranch bench}. */
   private void put(Batch batch, long number, boolean exists) {
-    String memo =
-        random
-                .ints(memoWords, 0, WORDS.size())
-                .mapToObj(WORDS::get)
-                .collect(Collectors.joining(" "))
-            + " "
-            + Long.toHexString(random.nextLong() >>> 24);
+    long account = number / ROWS_PER_ACCOUNT;
+    long charge = number % ROWS_PER_ACCOUNT;
+    long seconds = 725_000_000 + charge * 600_000 + random.nextInt(600_000);
     Bytes row =
         CODEC.encode(
             List.<Object>of(
-                number / ROWS_PER_ACCOUNT,
-                number % ROWS_PER_ACCOUNT,
-                random.nextLong(1L << 40),
-                random.nextLong(1_000_000),
-                "USD",
-                List.of("open", "paid", "disputed").get(random.nextInt(3)),
-                random.nextLong(1L << 49),
-                memo));
+                account,
+                charge,
+                account * 1000 + charge / 8,
+                (long) Math.exp(random.nextDouble(6, 14)),
+                skewed(CURRENCIES, new SplittableRandom(account)),
+                skewed(STATUSES, random),
+                seconds * 1_000_000,
+                Stream.generate(this::memo).limit(memos).collect(Collectors.joining(" "))));
     Bytes key = CODEC.key(row);
     batch.write(ROOT, key, exists ? batch.get(ROOT, key) : null, row);
   }
@@ -211,16 +230,20 @@ final class BuildBenchmark {
     String idle = writeUntil(rest);
     Map<TreeId, TreeDef> trees = change(variant);
     Duration cpu = cpu();
+    long builderNanos = builderNanos();
     long began = System.nanoTime();
     reshape(trees);
     String during = writeUntil(Replica.SCHEDULER.spawn("watch", () -> awaitBuilt(trees.keySet())));
     double seconds = (System.nanoTime() - began) / 1e9;
     System.out.printf(
-        "%s: %.2f s, %.2fM rows/s, %.2f us of CPU a row; idle %s; during %s%n",
+        "%s: %.2f s, %.2fM rows/s, %.2f us of CPU a row, %d ns of it in builders, %.1f bytes a row;"
+            + " idle %s; during %s%n",
         variant,
         seconds,
         rows / seconds / 1e6,
         cpu().minus(cpu).toNanos() / 1e3 / rows,
+        (builderNanos() - builderNanos) / rows,
+        (double) builtBytes(trees.keySet()) / rows,
         idle,
         during);
     if (variant.equals("ship")) {
@@ -260,6 +283,18 @@ final class BuildBenchmark {
   private boolean awaitBuilt(Set<TreeId> trees) {
     replica.await(trees, Duration.ofHours(12));
     return true;
+  }
+
+  private long builtBytes(Set<TreeId> trees) {
+    return replica.ask(store ->
+        trees.stream().filter(id -> !TABLE.containsKey(id)).mapToLong(store::diskBytes).sum());
+  }
+
+  private static long builderNanos() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("builder"))
+        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .sum();
   }
 
   private static Duration cpu() {

@@ -38,7 +38,7 @@ public final class Buffer {
   }
 
   /** Appends a number's low bytes, the most significant first. */
-  void putLong(long value, int width) {
+  public void putLong(long value, int width) {
     int at = extend(width);
     Values.writeLong(value, array, at, width);
   }

@@ -10,7 +10,6 @@ import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
-import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.TableFile;
@@ -140,11 +139,11 @@ final class BulkLoad {
   private Product scan(String name, KeyRange range, Meter.Part part) {
     Space source = build.input().live();
     List<TableFile> links = link(name, source, range);
-    Scan live = new MergeScan(workshop.folder(), links, source, range, MergeScan.LATEST);
+    MergeScan live = new MergeScan(workshop.folder(), links, source, range, MergeScan.LATEST);
     // The view comes after the links, so it has an image for every write that the files have.
     try (View view = crew.view();
         Task task = new Task(workshop, name, build.members().size(), crew.shift());
-        Scan scan = build.input().over(live, view, range, SpaceScan.Order.BULK)) {
+        MergeScan scan = build.input().over(live, view, range)) {
       return task.run(
           scan,
           part.counting(new Pipeline(build, task).childrenOf(build.source(), build.layout())));

@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.sst.TableWriter;
@@ -33,18 +34,30 @@ final class FileSink implements Sink, AutoCloseable {
   }
 
   @Override
-  public void add(Span key, Span value) {
-    if (markBytes == 0) {
-      startMark(key, value);
+  public void add(Chunk chunk) {
+    for (int from = 0, to; from < chunk.count(); from = to) {
+      if (markBytes == 0) {
+        startMark(chunk, from);
+      }
+      to = endOfMark(chunk, from);
+      Objects.requireNonNull(writer).add(chunk, from, to);
+      lastGroupLength = output.groupLength(chunk, to - 1);
+      markBytes += chunk.start(to) - chunk.start(from);
+      if (markBytes >= workshop.markBytes()) {
+        endMark();
+      }
     }
-    Objects.requireNonNull(writer).add(key, value);
-    lastGroupLength = output.groupLength(key, value);
-    int length = key.length() + value.length();
-    shift.worked(length);
-    markBytes += length;
-    if (markBytes >= workshop.markBytes()) {
-      endMark();
+    shift.worked(chunk.bytes());
+  }
+
+  /** Returns the first entry that the present mark has no room for. */
+  private int endOfMark(Chunk chunk, int from) {
+    long end = chunk.start(from) + workshop.markBytes() - markBytes;
+    int to = chunk.count();
+    while (to - 1 > from && chunk.start(to - 1) >= end) {
+      to--;
     }
+    return to;
   }
 
   /** Starts another file unless this key may follow the last. */
@@ -59,7 +72,7 @@ final class FileSink implements Sink, AutoCloseable {
     return finished;
   }
 
-  private void startMark(Span key, Span value) {
+  private void startMark(Chunk chunk, int entry) {
     if (fileBytes >= FILE_BYTES) {
       endFile();
     }
@@ -71,7 +84,7 @@ final class FileSink implements Sink, AutoCloseable {
               output.slot(),
               output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES);
     }
-    mark = key.copy(0, output.groupLength(key, value));
+    mark = chunk.key(entry, last).copy(0, output.groupLength(chunk, entry));
   }
 
   private String name() {

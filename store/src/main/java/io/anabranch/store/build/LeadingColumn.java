@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.Buffer;
@@ -34,16 +35,36 @@ final class LeadingColumn {
     return Span.of(key).copy(0, codec.length(key.array(), 0));
   }
 
-  /** Returns a sink that runs an action before each row that starts a new value. */
-  Sink onChange(Runnable action, Sink sink) {
+  /** Returns a sink for such an index's entries, which empties the sorter between two values. */
+  Sink sortingEachValue(Sorter sorter) {
     Buffer current = new Buffer();
-    Span span = new Span();
-    return (key, row) -> {
-      if (current.length() == 0 || !key.startsWith(span.set(current))) {
-        action.run();
-        current.clear().put(key.array(), key.from(), codec.length(key.array(), key.from()));
+    Span value = new Span();
+    Span key = new Span();
+    return chunk -> {
+      int last = chunk.start(chunk.count() - 1);
+      value.set(chunk.data(), last, codec.length(chunk.data(), last));
+      int from = 0;
+      if (value.compareTo(key.set(current)) != 0) {
+        from = firstStartingWith(chunk, value, key);
+        sorter.add(chunk, 0, from);
+        sorter.spill();
+        current.clear().put(value.array(), value.from(), value.length());
       }
-      sink.add(key, row);
+      sorter.add(chunk, from, chunk.count());
     };
+  }
+
+  /** Searches for the first entry with the value that the chunk ends with. */
+  private static int firstStartingWith(Chunk chunk, Span value, Span key) {
+    int low = 0;
+    for (int high = chunk.count() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (chunk.key(middle, key).startsWith(value)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 }

@@ -5,7 +5,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
-import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.sst.MergeScan;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -91,7 +90,7 @@ final class Merger {
                     () -> {
                       try (Task task =
                               new Task(workshop, name + "." + i, sortShares, crew.shift());
-                          Scan scan = scan(files, pieces.get(i))) {
+                          MergeScan scan = scan(files, pieces.get(i))) {
                         return task.run(scan, sink.apply(task));
                       }
                     }));
@@ -105,7 +104,7 @@ final class Merger {
     return Product.sum(products);
   }
 
-  private Scan scan(List<SortedFile> files, KeyRange range) {
+  private MergeScan scan(List<SortedFile> files, KeyRange range) {
     return new MergeScan(
         workshop.folder(),
         files.stream().map(SortedFile::table).toList(),

@@ -33,10 +33,11 @@ final class Meter {
     private long reportedBytes;
 
     Sink counting(Sink sink) {
-      return (key, row) -> {
-        sink.add(key, row);
-        seenBytes += key.length() + row.length();
-        if (++seenRows % ROWS_PER_REPORT == 0) {
+      return chunk -> {
+        sink.add(chunk);
+        seenRows += chunk.count();
+        seenBytes += chunk.bytes();
+        if (seenRows - reportedRows >= ROWS_PER_REPORT) {
           reach(seenRows, seenBytes);
         }
       };

@@ -1,8 +1,7 @@
 package io.anabranch.store.build;
 
 import io.anabranch.base.WireTag;
-import io.anabranch.store.rocks.Span;
-import java.nio.ByteBuffer;
+import io.anabranch.store.rocks.Chunk;
 
 /**
  * One stream of entries that a build makes for one of its members. Its slot is the same in every
@@ -32,9 +31,9 @@ record Output(int member, Kind kind) {
   }
 
   /** Returns how much of a key must stay in one task with the keys that share it. */
-  int groupLength(Span key, Span value) {
+  int groupLength(Chunk chunk, int entry) {
     return kind == Kind.CANDIDATES
-        ? key.length() - ByteBuffer.wrap(value.array()).getInt(value.from())
-        : key.length();
+        ? chunk.keyLength(entry) - (int) (chunk.word(chunk.split(entry)) >>> Integer.SIZE)
+        : chunk.keyLength(entry);
   }
 }

@@ -1,5 +1,8 @@
 package io.anabranch.store.build;
 
+import io.anabranch.store.rocks.Chunk;
+import java.util.Arrays;
+import java.util.BitSet;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Translator;
@@ -18,7 +21,6 @@ import io.anabranch.store.tree.RuleTest;
  * that apply commits.
  */
 final class Pipeline {
-  private static final Span NOTHING = Span.of(Bytes.EMPTY);
   private static final Span DUPLICATE = Span.of(Reason.DUPLICATE);
 
   private final Build build;
@@ -35,9 +37,9 @@ final class Pipeline {
         build.childrenOf(parent).stream()
             .map(member -> member(member, layout))
             .toArray(Sink[]::new);
-    return (key, row) -> {
+    return rows -> {
       for (Sink sink : sinks) {
-        sink.add(key, row);
+        sink.add(rows);
       }
     };
   }
@@ -52,93 +54,100 @@ final class Pipeline {
 
   private Sink rows(Build.Member member, TreeDef.Rows definition) {
     Translator translator = new Translator(definition.mapping());
-    Sink misfits = task.sorted(output(member, Output.Kind.MISFITS));
+    Outlet misfits = misfits(member);
     boolean keepsKey = Translator.keepsKey(definition.mapping());
-    Sink out =
-        keepsKey ? shown(member, definition) : task.sorted(output(member, Output.Kind.CANDIDATES));
+    Outlet out =
+        new Outlet(
+            keepsKey
+                ? shown(member, definition)
+                : task.sorted(output(member, Output.Kind.CANDIDATES)));
     Buffer row = new Buffer();
     Buffer newKey = new Buffer();
     Buffer candidate = new Buffer();
-    Span keySpan = new Span();
-    Span valueSpan = new Span();
-    return (key, source) -> {
-      try {
-        translator.translate(source.array(), source.from(), source.length(), row);
-        if (!keepsKey) {
-          translator.key(newKey);
+    return rows -> {
+      byte[] data = rows.data();
+      for (int i = 0; i < rows.count(); i++) {
+        int key = rows.start(i);
+        int keyLength = rows.keyLength(i);
+        try {
+          translator.translate(data, key + keyLength, rows.start(i + 1) - key - keyLength, row);
+          if (!keepsKey) {
+            translator.key(newKey);
+          }
+        } catch (SqlException e) {
+          misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
+          continue;
         }
-      } catch (SqlException e) {
-        misfits.add(key, Span.of(Reason.of(e)));
-        return;
+        if (keepsKey) {
+          out.add(data, key, keyLength, row);
+        } else {
+          newKey.put(data, key, keyLength);
+          putLength(candidate, keyLength).put(row.array(), 0, row.length());
+          out.add(newKey.array(), 0, newKey.length(), candidate);
+        }
       }
-      if (keepsKey) {
-        out.add(key, valueSpan.set(row));
-        return;
-      }
-      newKey.put(key.array(), key.from(), key.length());
-      putLength(candidate, key).put(row.array(), 0, row.length());
-      out.add(keySpan.set(newKey), valueSpan.set(candidate));
+      out.flush();
+      misfits.flush();
     };
   }
 
   /** Returns the sink for the rows that a member shows, which come in key order. */
   private Sink shown(Build.Member member, TreeDef.Rows definition) {
-    Sink rows = task.ordered(output(member, Output.Kind.ROWS));
+    Sink file = task.ordered(output(member, Output.Kind.ROWS));
     Sink children = childrenOf(member.id(), definition.mapping().to());
-    return (key, row) -> {
-      rows.add(key, row);
-      children.add(key, row);
+    return rows -> {
+      file.add(rows);
+      children.add(rows);
     };
   }
 
   private Sink entries(Build.Member member, TreeDef.Entries definition, Layout source) {
     EntryEncoder encoder = new EntryEncoder(source, definition.parts(), definition.predicate());
-    Sink misfits = task.sorted(output(member, Output.Kind.MISFITS));
-    Sink index = task.sorted(output(member, Output.Kind.INDEX));
-    Sink candidates = task.sorted(output(member, Output.Kind.CANDIDATES));
+    Outlet misfits = misfits(member);
+    Outlet index = sortedEntries(output(member, Output.Kind.INDEX), definition, source);
+    Outlet candidates = sortedEntries(output(member, Output.Kind.CANDIDATES), definition, source);
     Buffer entry = new Buffer();
     Buffer value = new Buffer();
-    Span keySpan = new Span();
-    Span valueSpan = new Span();
-    Sink sink =
-        (key, row) -> {
-          try {
-            if (!encoder.encode(
-                key.array(),
-                key.from(),
-                key.length(),
-                row.array(),
-                row.from(),
-                row.length(),
-                entry)) {
-              return;
-            }
-          } catch (SqlException e) {
-            misfits.add(key, Span.of(Reason.of(e)));
-            return;
+    return rows -> {
+      byte[] data = rows.data();
+      for (int i = 0; i < rows.count(); i++) {
+        int key = rows.start(i);
+        int row = rows.split(i);
+        try {
+          if (!encoder.encode(data, key, row - key, data, row, rows.start(i + 1) - row, entry)) {
+            continue;
           }
-          Sink out = definition.unique() && !encoder.hasNull() ? candidates : index;
-          out.add(keySpan.set(entry), valueSpan.set(putLength(value, key)));
-        };
-    if (!LeadingColumn.leads(source, definition)) {
-      return sink;
-    }
-    return new LeadingColumn(source)
-        .onChange(
-            task.sorter(
-                    output(
-                        member, definition.unique() ? Output.Kind.CANDIDATES : Output.Kind.INDEX))
-                ::spill,
-            sink);
+        } catch (SqlException e) {
+          misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
+          continue;
+        }
+        Outlet out = definition.unique() && !encoder.hasNull() ? candidates : index;
+        out.add(entry.array(), 0, entry.length(), putLength(value, row - key));
+      }
+      index.flush();
+      candidates.flush();
+      misfits.flush();
+    };
+  }
+
+  private Outlet sortedEntries(Output output, TreeDef.Entries definition, Layout source) {
+    return new Outlet(
+        LeadingColumn.leads(source, definition)
+            ? task.counted(output, new LeadingColumn(source).sortingEachValue(task.sorter(output)))
+            : task.sorted(output));
   }
 
   private Sink rule(Build.Member member, RuleTest test) {
-    Sink misfits = task.sorted(output(member, Output.Kind.MISFITS));
-    return (key, row) -> {
-      Bytes reason = test.misfit(row);
-      if (reason != null) {
-        misfits.add(key, Span.of(reason));
+    Outlet misfits = misfits(member);
+    Span span = new Span();
+    return rows -> {
+      for (int i = 0; i < rows.count(); i++) {
+        Bytes reason = test.misfit(rows.value(i, span));
+        if (reason != null) {
+          misfits.add(rows.key(i, span), Span.of(reason));
+        }
       }
+      misfits.flush();
     };
   }
 
@@ -148,57 +157,75 @@ final class Pipeline {
    */
   Sink judge(Build.Member member) {
     Output candidates = output(member, Output.Kind.CANDIDATES);
-    Sink misfits = task.sorted(output(member, Output.Kind.MISFITS));
-    Verdict verdict =
+    Outlet misfits = misfits(member);
+    Verdicts verdicts =
         member.definition() instanceof TreeDef.Rows rows
-            ? rowVerdict(member, rows)
-            : indexVerdict(member);
-    Buffer winner = new Buffer();
-    Span unique = new Span();
-    Span other = new Span();
-    return (key, value) -> {
-      int length = candidates.groupLength(key, value);
-      boolean wins = unique.set(key.array(), key.from(), length).compareTo(other.set(winner)) != 0;
-      if (wins) {
-        winner.clear().put(key.array(), key.from(), length);
-      } else {
-        misfits.add(other.set(key.array(), key.from() + length, key.length() - length), DUPLICATE);
+            ? rowVerdicts(member, rows)
+            : indexVerdicts(member);
+    Buffer last = new Buffer();
+    BitSet losers = new BitSet();
+    return chunk -> {
+      byte[] data = chunk.data();
+      losers.clear();
+      int before = 0;
+      int beforeLength = 0;
+      for (int i = 0; i < chunk.count(); i++) {
+        int key = chunk.start(i);
+        int length = candidates.groupLength(chunk, i);
+        if (i == 0
+            ? Arrays.equals(last.array(), 0, last.length(), data, key, key + length)
+            : chunk.sharedLength(before, key, Math.min(length, beforeLength)) == length) {
+          losers.set(i);
+          misfits.add(new Span().set(data, key + length, chunk.keyLength(i) - length), DUPLICATE);
+        }
+        before = key;
+        beforeLength = length;
       }
-      verdict.accept(key, value, unique, wins);
+      last.clear().put(data, before, beforeLength);
+      misfits.flush();
+      verdicts.accept(chunk, losers);
     };
   }
 
-  private interface Verdict {
-    void accept(Span key, Span value, Span unique, boolean wins);
+  private interface Verdicts {
+    void accept(Chunk candidates, BitSet losers);
   }
 
-  private Verdict indexVerdict(Build.Member member) {
+  private Verdicts indexVerdicts(Build.Member member) {
     Sink index = task.ordered(output(member, Output.Kind.INDEX));
-    return (key, value, _, _) -> index.add(key, value);
+    return (candidates, _) -> index.add(candidates);
   }
 
-  private Verdict rowVerdict(Build.Member member, TreeDef.Rows definition) {
-    Sink claims = task.ordered(output(member, Output.Kind.CLAIMS));
-    Sink shown = shown(member, definition);
-    Span row = new Span();
-    return (key, value, newKey, wins) -> {
-      row.set(value.array(), value.from() + Integer.BYTES, value.length() - Integer.BYTES);
-      claims.add(key, wins ? NOTHING : row);
-      if (wins) {
-        shown.add(newKey, row);
+  private Verdicts rowVerdicts(Build.Member member, TreeDef.Rows definition) {
+    Output candidates = output(member, Output.Kind.CANDIDATES);
+    Outlet claims = new Outlet(task.ordered(output(member, Output.Kind.CLAIMS)));
+    Outlet shown = new Outlet(shown(member, definition));
+    return (chunk, losers) -> {
+      byte[] data = chunk.data();
+      for (int i = 0; i < chunk.count(); i++) {
+        int key = chunk.start(i);
+        int row = chunk.split(i) + Integer.BYTES;
+        int rowLength = chunk.start(i + 1) - row;
+        claims.add(data, key, chunk.keyLength(i), data, row, losers.get(i) ? rowLength : 0);
+        if (!losers.get(i)) {
+          shown.add(data, key, candidates.groupLength(chunk, i), data, row, rowLength);
+        }
       }
+      claims.flush();
+      shown.flush();
     };
+  }
+
+  private Outlet misfits(Build.Member member) {
+    return new Outlet(task.sorted(output(member, Output.Kind.MISFITS)));
   }
 
   private Output output(Build.Member member, Output.Kind kind) {
     return new Output(build.members().indexOf(member), kind);
   }
 
-  private static Buffer putLength(Buffer buffer, Span key) {
-    buffer.clear();
-    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-      buffer.put(key.length() >>> shift);
-    }
+  private static Buffer putLength(Buffer buffer, int length) {
+    buffer.clear().putLong(length, Integer.BYTES);
     return buffer;
   }
 }

@@ -18,9 +18,7 @@ import io.anabranch.store.Forest;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
-import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
-import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.rocks.View;
@@ -203,10 +201,10 @@ public final class Rehearsal implements AutoCloseable {
   private Product build(List<TableFile> source, KeyRange range) {
     Build build = change();
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
-    Scan live = new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
+    MergeScan live = new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
     try (View view = crew.view();
         Task task = new Task(workshop, "built", build.members().size(), crew.shift());
-        Scan scan = INPUT.over(live, view, range, SpaceScan.Order.BULK)) {
+        MergeScan scan = INPUT.over(live, view, range)) {
       return task.run(
           scan, meter.part().counting(new Pipeline(build, task).childrenOf(SOURCE, LAYOUT)));
     }

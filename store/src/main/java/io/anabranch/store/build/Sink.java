@@ -1,8 +1,8 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.Chunk;
 
-/** Takes the entries of one space. */
+/** Takes the entries of one space, at least one at a time. */
 interface Sink {
-  void add(Span key, Span value);
+  void add(Chunk entries);
 }

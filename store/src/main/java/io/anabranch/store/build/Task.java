@@ -1,7 +1,7 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Scan;
-import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.Chunk;
+import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Tally;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,7 +36,7 @@ final class Task implements AutoCloseable {
   }
 
   Sorter sorter(Output output) {
-    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), sortBytes));
+    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), sortBytes, shift::worked));
   }
 
   /** Returns an output's file, for entries that were counted when they were first made. */
@@ -44,25 +44,24 @@ final class Task implements AutoCloseable {
     return files.computeIfAbsent(output, _ -> new FileSink(workshop, name, output, shift));
   }
 
-  private Sink counted(Output output, Sink sink) {
+  /** Returns a sink that adds entries to an output's tally, and passes them on. */
+  Sink counted(Output output, Sink sink) {
     Tally.Counter counter = counters.computeIfAbsent(output, _ -> new Tally.Counter());
-    return (key, value) -> {
-      counter.add(key, value);
-      sink.add(key, value);
+    return chunk -> {
+      counter.add(chunk);
+      sink.add(chunk);
     };
   }
 
   /** Gives every entry of a scan to a sink, and finishes the files. */
-  Product run(Scan scan, Sink sink) {
+  Product run(MergeScan scan, Sink sink) {
     Tally.Counter consumed = new Tally.Counter();
     long bytes = 0;
-    while (scan.next()) {
-      Span key = scan.key();
-      Span value = scan.value();
-      consumed.add(key, value);
-      bytes += key.length() + value.length();
-      sink.add(key, value);
-      shift.worked(key.length() + value.length());
+    for (Chunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
+      consumed.add(chunk);
+      bytes += chunk.bytes();
+      sink.add(chunk);
+      shift.worked(chunk.bytes());
     }
     sorters.values().forEach(Sorter::spill);
     Map<Output, Tally> tallies = new HashMap<>();

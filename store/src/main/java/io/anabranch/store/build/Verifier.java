@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
@@ -146,7 +147,18 @@ final class Verifier {
   }
 
   /** Adds up a scan, and closes it. */
-  static Tally tally(Scan scan, Shift shift) {
+  static Tally tally(MergeScan scan, Shift shift) {
+    Tally.Counter counter = new Tally.Counter();
+    try (scan) {
+      for (Chunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
+        counter.add(chunk);
+        shift.worked(chunk.bytes());
+      }
+    }
+    return counter.tally();
+  }
+
+  private static Tally tally(Scan scan, Shift shift) {
     Tally.Counter counter = new Tally.Counter();
     try (scan) {
       while (scan.next()) {

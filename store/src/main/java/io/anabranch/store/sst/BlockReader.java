@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class BlockReader {
     int shared = (int) in.varint();
     int rest = (int) in.varint();
     valueLength = (int) in.varint();
-    repeated = shared + rest == keyLength && continuesKey(shared);
+    repeated = continuesKey(shared, rest);
     readKey(shared, rest);
     valueFrom = in.skip(valueLength);
   }
@@ -58,14 +59,14 @@ final class BlockReader {
   }
 
   /** The first byte that is not shared nearly always differs, so a loop beats a library call. */
-  private boolean continuesKey(int shared) {
+  private boolean continuesKey(int shared, int rest) {
     byte[] bytes = in.array();
     for (int i = shared, at = in.position(); i < keyLength - Format.TAG_BYTES; i++, at++) {
-      if (key[i] != bytes[at]) {
+      if (i == shared + rest || key[i] != bytes[at]) {
         return false;
       }
     }
-    return true;
+    return shared + rest == keyLength;
   }
 
   private void readKey(int shared, int rest) {
@@ -87,6 +88,11 @@ final class BlockReader {
 
   int keyLength() {
     return keyLength;
+  }
+
+  /** Adds the entry to a chunk, without so many bytes at each end of its key. */
+  void copy(int before, int after, Chunk into) {
+    into.add(key, before, keyLength - before - after, in.array(), valueFrom, valueLength);
   }
 
   Span value(Span into) {

@@ -1,12 +1,16 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.Chunk;
+import io.anabranch.store.rocks.Space;
 
 /**
  * Gathers one block. An entry leaves out the start that its key shares with the one before, except
  * at the restarts that the block's end lists for binary search.
  */
 final class BlockWriter {
+  /** Three lengths, a space's prefix and a tag. */
+  private static final int MOST_FRAMING_BYTES = 3 * 5 + Space.PREFIX_BYTES + Format.TAG_BYTES;
+
   private final Encoder block = new Encoder();
   private final Encoder restarts = new Encoder();
   private final int restartInterval;
@@ -20,14 +24,49 @@ final class BlockWriter {
     return block.length();
   }
 
-  void add(byte[] key, int keyLength, int sharedLength, Span value) {
-    int shared = restart() ? 0 : sharedLength;
+  /** Adds an entry whose key is stored as it is. */
+  void add(byte[] key, Encoder value) {
+    restart();
     block
-        .varint(shared)
-        .varint(keyLength - shared)
+        .varint(0)
+        .varint(key.length)
         .varint(value.length())
-        .bytes(key, shared, keyLength - shared)
-        .bytes(value.array(), value.from(), value.length());
+        .bytes(key)
+        .bytes(value.array(), 0, value.length());
+  }
+
+  /** Adds an entry of a space, whose key starts with so many bytes of the one before. */
+  void add(long slot, Chunk chunk, int entry, int sharedLength) {
+    int start = chunk.start(entry);
+    int split = chunk.split(entry);
+    int end = chunk.start(entry + 1);
+    block.reserve(end - start + MOST_FRAMING_BYTES);
+    byte[] out = block.array();
+    int at = block.length();
+    if (restart()) {
+      at = header(out, at, 0, Space.PREFIX_BYTES + split - start, end - split);
+      Format.LONG.set(out, at, Long.reverseBytes(slot));
+      at += Space.PREFIX_BYTES;
+    } else {
+      start += sharedLength;
+      at = header(out, at, Space.PREFIX_BYTES + sharedLength, split - start, end - split);
+    }
+    block.length(body(chunk.data(), start, split, end, out, at));
+  }
+
+  private static int header(byte[] out, int at, int shared, int rest, int valueLength) {
+    at = Encoder.varint(shared, out, at);
+    at = Encoder.varint(rest + Format.TAG_BYTES, out, at);
+    return Encoder.varint(valueLength, out, at);
+  }
+
+  private static int body(byte[] data, int start, int split, int end, byte[] out, int at) {
+    System.arraycopy(data, start, out, at, split - start);
+    at += split - start;
+    Format.LONG.set(out, at, (long) Format.VALUE);
+    at += Format.TAG_BYTES;
+    System.arraycopy(data, split, out, at, end - split);
+    return at + end - split;
   }
 
   /** Adds an entry of an index, in which every entry restarts and no value states its length. */

@@ -25,11 +25,25 @@ final class Encoder {
 
   Encoder varint(long value) {
     reserve(LONGEST_VARINT);
-    for (; value >>> 7 != 0; value >>>= 7) {
-      array[length++] = (byte) (value | 0x80);
-    }
-    array[length++] = (byte) value;
+    length = varint(value, array, length);
     return this;
+  }
+
+  /** Writes into an array that has room, and returns where the number ends. */
+  static int varint(long value, byte[] out, int at) {
+    if (value >>> 7 != 0) {
+      return longVarint(value, out, at);
+    }
+    out[at] = (byte) value;
+    return at + 1;
+  }
+
+  private static int longVarint(long value, byte[] out, int at) {
+    for (; value >>> 7 != 0; value >>>= 7) {
+      out[at++] = (byte) (value | 0x80);
+    }
+    out[at] = (byte) value;
+    return at + 1;
   }
 
   Encoder fixed8(int value) {

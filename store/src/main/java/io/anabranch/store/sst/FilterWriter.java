@@ -1,5 +1,7 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.rocks.Chunk;
+import io.anabranch.store.rocks.Space;
 import java.util.Arrays;
 
 /**
@@ -14,19 +16,27 @@ final class FilterWriter {
   private static final int SEED = 0xbc9f1d34;
   private static final int MULTIPLIER = 0xc6a4a793;
 
+  private final long prefix;
   private int[] hashes = new int[64];
   private int count;
+
+  /** Makes the filter of keys that are stored after a slot's number. */
+  FilterWriter(long slot) {
+    prefix = Long.reverseBytes(slot);
+  }
 
   /** Returns about how many bytes the partition would take. */
   int size() {
     return count * BITS_PER_KEY / Byte.SIZE;
   }
 
-  void add(byte[] key, int length) {
-    if (count == hashes.length) {
-      hashes = Arrays.copyOf(hashes, 2 * count);
+  void add(Chunk chunk, int from, int to) {
+    if (count + to - from > hashes.length) {
+      hashes = Arrays.copyOf(hashes, 2 * (count + to - from));
     }
-    hashes[count++] = hash(key, length);
+    for (int entry = from; entry < to; entry++) {
+      hashes[count++] = hash(chunk.data(), chunk.start(entry), chunk.split(entry));
+    }
   }
 
   /** Returns the partition, and starts the next. All bits of one key lie in one cache line. */
@@ -50,18 +60,22 @@ final class FilterWriter {
     }
   }
 
-  private static int hash(byte[] key, int length) {
-    int hash = SEED ^ length * MULTIPLIER;
-    int at = 0;
-    for (; at + Integer.BYTES <= length; at += Integer.BYTES) {
-      hash = (hash + (int) Format.INT.get(key, at)) * MULTIPLIER;
-      hash ^= hash >>> 16;
+  private static int mix(int hash, int word) {
+    hash = (hash + word) * MULTIPLIER;
+    return hash ^ hash >>> 16;
+  }
+
+  private int hash(byte[] key, int at, int end) {
+    int hash = SEED ^ (Space.PREFIX_BYTES + end - at) * MULTIPLIER;
+    hash = mix(mix(hash, (int) prefix), (int) (prefix >>> Integer.SIZE));
+    for (; at + Integer.BYTES <= end; at += Integer.BYTES) {
+      hash = mix(hash, (int) Format.INT.get(key, at));
     }
-    if (at == length) {
+    if (at == end) {
       return hash;
     }
     // The format takes these last bytes as signed.
-    for (int shift = 0; at < length; at++, shift += Byte.SIZE) {
+    for (int shift = 0; at < end; at++, shift += Byte.SIZE) {
       hash += key[at] << shift;
     }
     hash *= MULTIPLIER;

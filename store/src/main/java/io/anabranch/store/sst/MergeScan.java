@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Scan;
@@ -11,8 +12,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -20,27 +19,33 @@ import org.jspecify.annotations.Nullable;
  * Reads one key range of a space straight from tables, as RocksDB would: the newest version of each
  * key, unless that is a deletion. It refuses keys that were deleted by range.
  */
-public final class MergeScan implements Scan {
+public final class MergeScan implements AutoCloseable {
   /** The sequence number that hides no entry. */
   public static final long LATEST = Long.MAX_VALUE;
 
-  private final Path folder;
-  private final byte[] from;
-  private final byte[] to;
-  private final long sequence;
-  private final List<Run> runs;
-  private final PriorityQueue<Run> waiting = new PriorityQueue<>();
-  private final Span value = new Span();
-  private @Nullable Run current;
-  private boolean started;
+  private final List<Versions.Source> sources = new ArrayList<>();
+  private final Chunk chunk = new Chunk();
+  private @Nullable Tournament merge;
+
+  /** Says what an entry of an overlay stands for. */
+  public interface Overlay {
+    /** Shows the value that the key has instead, or returns false if it has none. */
+    boolean unwrap(Span stored, Span into);
+  }
 
   public MergeScan(Path folder, List<TableFile> files, Space space, KeyRange range, long sequence) {
-    this.folder = folder;
-    this.sequence = sequence;
-    from = space.lowerBound(range);
-    to = space.upperBound(range);
+    byte[] from = space.lowerBound(range);
+    byte[] to = space.upperBound(range);
     List<TableFile> needed = files.stream().filter(file -> file.overlaps(space, range)).toList();
-    runs = runs(needed, TableFile::first, TableFile::last).stream().map(Run::new).toList();
+    for (List<TableFile> run : runs(needed, TableFile::first, TableFile::last)) {
+      sources.add(new Chain(run, file -> new TableCursor(folder, file, from, to, sequence)));
+    }
+  }
+
+  /** Lets the keys of a scan, which this one closes, replace those of the files. */
+  public MergeScan under(Scan entries, Overlay overlay) {
+    sources.add(new Replacements(entries, overlay));
+    return this;
   }
 
   /** Chains files that follow each other into as few runs as possible. */
@@ -56,96 +61,73 @@ public final class MergeScan implements Scan {
     return runs;
   }
 
-  @Override
-  public boolean next() {
-    do {
-      if (current == null || !current.next()) {
-        choose();
-      } else if (!waiting.isEmpty() && current.compareKey(waiting.element()) >= 0) {
-        waiting.add(current);
-        choose();
-      }
-    } while (current != null && current.cursor().deleted());
-    return current != null;
-  }
-
-  /** Takes the run with the lowest key, and steps the others over older versions of that key. */
-  private void choose() {
-    if (!started) {
-      started = true;
-      runs.stream().filter(Run::next).forEach(waiting::add);
+  /** Returns the next entries, which hold until the next call, or null at the end. */
+  public @Nullable Chunk next() {
+    if (sources.isEmpty()) {
+      return null;
     }
-    current = waiting.poll();
-    while (current != null && !waiting.isEmpty() && current.compareKey(waiting.element()) == 0) {
-      Run older = waiting.remove();
-      if (older.next()) {
-        waiting.add(older);
-      }
+    if (merge == null) {
+      merge = new Tournament(sources);
     }
-  }
-
-  @Override
-  public Span key() {
-    return Objects.requireNonNull(current).key;
-  }
-
-  @Override
-  public Span value() {
-    return Objects.requireNonNull(current).cursor().value(value);
+    chunk.clear();
+    merge.fill(chunk);
+    return chunk.count() == 0 ? null : chunk;
   }
 
   @Override
   public void close() {
-    runs.forEach(Run::closeFile);
+    sources.forEach(Versions.Source::close);
   }
 
   /** Files that follow each other, of which one is open at a time. */
-  private final class Run implements Comparable<Run> {
+  private static final class Chain implements Versions.Source {
     private final Iterator<TableFile> files;
-    private final Span key = new Span();
+    private final Function<TableFile, TableCursor> open;
     private @Nullable TableCursor cursor;
 
-    /** The key's first bytes, which decide most comparisons. */
-    private long head;
-
-    Run(List<TableFile> files) {
+    Chain(List<TableFile> files, Function<TableFile, TableCursor> open) {
       this.files = files.iterator();
-    }
-
-    boolean next() {
-      while (cursor == null || !cursor.next()) {
-        closeFile();
-        if (!files.hasNext()) {
-          return false;
-        }
-        cursor = new TableCursor(folder, files.next(), from, to, sequence);
-      }
-      cursor.key(key);
-      // The tag that follows a short key can be read too, and is then masked out.
-      head = Long.reverseBytes((long) Format.LONG.get(key.array(), key.from()));
-      head &= key.length() >= Long.BYTES ? -1 : ~(-1L >>> (Byte.SIZE * key.length()));
-      return true;
-    }
-
-    TableCursor cursor() {
-      return Objects.requireNonNull(cursor);
-    }
-
-    int compareKey(Run other) {
-      return head != other.head ? Long.compareUnsigned(head, other.head) : key.compareTo(other.key);
+      this.open = open;
     }
 
     @Override
-    public int compareTo(Run other) {
-      int order = compareKey(other);
-      return order != 0 ? order : Long.compare(other.cursor().sequence(), cursor().sequence());
+    public boolean fill(Versions into) {
+      while (cursor == null || !cursor.fill(into)) {
+        close();
+        if (!files.hasNext()) {
+          return false;
+        }
+        cursor = open.apply(files.next());
+      }
+      return true;
     }
 
-    void closeFile() {
+    @Override
+    public void close() {
       if (cursor != null) {
         cursor.close();
         cursor = null;
       }
+    }
+  }
+
+  /** Entries that are newer than any in a file. */
+  private record Replacements(Scan scan, Overlay overlay) implements Versions.Source {
+    @Override
+    public boolean fill(Versions into) {
+      if (!scan.next()) {
+        return false;
+      }
+      Span value = new Span();
+      boolean present = overlay.unwrap(scan.value(), value);
+      into.entries().add(scan.key(), value);
+      into.markLast(LATEST, !present);
+      return true;
+    }
+
+    @Override
+    public void close() {
+      scan.close();
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.store.rocks.Span;
 import java.nio.charset.StandardCharsets;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,10 +29,7 @@ final class NamedBlock {
 
   Format.Handle write(BlockOutput output) {
     BlockWriter writer = new BlockWriter(1);
-    values.forEach((name, value) -> {
-      byte[] key = name.getBytes(StandardCharsets.UTF_8);
-      writer.add(key, key.length, 0, new Span().set(value.array(), 0, value.length()));
-    });
+    values.forEach((name, value) -> writer.add(name.getBytes(StandardCharsets.UTF_8), value));
     Encoder block = writer.finish();
     return output.add(block.array(), block.length());
   }

@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.StoreException;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
@@ -28,7 +29,7 @@ final class TableCursor implements AutoCloseable {
 
   private boolean pastFirstBlock;
   private boolean keyTaken;
-  private long tag;
+  private boolean ended;
 
   TableCursor(Path folder, TableFile table, byte[] from, byte[] to, long mostSequence) {
     this.from = from;
@@ -38,22 +39,35 @@ final class TableCursor implements AutoCloseable {
     file = new BlockFile(folder.resolve(table.name()));
   }
 
-  boolean next() {
-    while (entries.hasNext() || nextBlock()) {
+  /** Adds the entries of the next block, or returns false if there is none. */
+  boolean fill(Versions into) {
+    if (ended || !nextBlock()) {
+      return false;
+    }
+    while (entries.hasNext() && !ended) {
       entries.next();
-      if (atEdge && compare(entries, Format.TAG_BYTES, to) >= 0) {
-        return false;
-      }
       keyTaken &= entries.repeated();
-      tag = tagOf(entries);
-      if (!keyTaken
-          && sequence() <= mostSequence
-          && (!atEdge || compare(entries, Format.TAG_BYTES, from) >= 0)) {
-        keyTaken = true;
-        return true;
+      if (!keyTaken && (!atEdge || isInRange())) {
+        take(into);
       }
     }
-    return false;
+    return true;
+  }
+
+  private boolean isInRange() {
+    ended = compare(entries, Format.TAG_BYTES, to) >= 0;
+    return !ended && compare(entries, Format.TAG_BYTES, from) >= 0;
+  }
+
+  private void take(Versions into) {
+    long tag = tagOf(entries);
+    // The entries of an ingested file say zero, and have the number that the file was given.
+    long sequence = Math.max(tag >>> Byte.SIZE, leastSequence);
+    if (sequence <= mostSequence) {
+      keyTaken = true;
+      entries.copy(Space.PREFIX_BYTES, Format.TAG_BYTES, into.entries());
+      into.markLast(sequence, isDeletion(tag));
+    }
   }
 
   /** An index entry's key is at or above every key of its block, and below those of the next. */
@@ -111,29 +125,16 @@ final class TableCursor implements AutoCloseable {
         entry.key(), 0, entry.keyLength() - tagBytes, bound, 0, bound.length);
   }
 
-  /** The entries of an ingested file say zero, and have the number that the file was given. */
-  long sequence() {
-    return Math.max(tag >>> Byte.SIZE, leastSequence);
-  }
-
-  boolean deleted() {
+  private boolean isDeletion(long tag) {
     int kind = (int) tag & 0xff;
     if (kind > Format.VALUE) {
-      throw file.damaged("has an entry of the unknown kind " + kind);
+      throw unknownKind(kind);
     }
     return kind == Format.DELETION;
   }
 
-  /** Shows the key within its space. */
-  Span key(Span into) {
-    return into.set(
-        entries.key(),
-        Space.PREFIX_BYTES,
-        entries.keyLength() - Space.PREFIX_BYTES - Format.TAG_BYTES);
-  }
-
-  Span value(Span into) {
-    return entries.value(into);
+  private StoreException unknownKind(int kind) {
+    return file.damaged("has an entry of the unknown kind " + kind);
   }
 
   @Override

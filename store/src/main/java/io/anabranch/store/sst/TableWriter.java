@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Space;
@@ -34,69 +35,92 @@ public final class TableWriter implements AutoCloseable {
 
   private final List<Partition> filterPartitions = new ArrayList<>();
 
-  /** The last key, between its space's prefix and its tag. */
+  private final long slot;
+
+  /** The last key, after its space's prefix. */
   private final Encoder key = new Encoder();
 
-  private int keyEnd = Space.PREFIX_BYTES;
   private long entries;
   private long blocks;
   private long keyBytes;
-  private long valueBytes;
+  private long entryBytes;
 
   /** Starts a file. A filter pays only where keys are looked up one by one. */
   public TableWriter(Path file, long slot, boolean filtered) {
+    this.slot = slot;
     key.bytes(Keys.of(slot).array());
-    filter = filtered ? new FilterWriter() : null;
+    filter = filtered ? new FilterWriter(slot) : null;
     output = new BlockOutput(file);
   }
 
-  public void add(Span newKey, Span value) {
-    if (data.size() >= Tuning.BLOCK_BYTES) {
-      endBlock(PARTITION_BYTES);
+  /** Adds a chunk's entries, up to but not including the one at {@code to}. */
+  public void add(Chunk chunk, int from, int to) {
+    while (from < to) {
+      if (data.size() >= Tuning.BLOCK_BYTES) {
+        endBlock(PARTITION_BYTES);
+      }
+      int end = pack(chunk, from, to);
+      if (filter != null) {
+        filter.add(chunk, from, end);
+      }
+      key.length(Space.PREFIX_BYTES)
+          .bytes(chunk.data(), chunk.start(end - 1), chunk.keyLength(end - 1));
+      entries += end - from;
+      entryBytes += chunk.start(end) - chunk.start(from);
+      from = end;
     }
-    int shared = sharedWithLast(newKey);
-    key.length(Space.PREFIX_BYTES + shared)
-        .bytes(newKey.array(), newKey.from() + shared, newKey.length() - shared)
-        .fixed64(Format.VALUE);
-    keyEnd = Space.PREFIX_BYTES + newKey.length();
-    data.add(key.array(), key.length(), Space.PREFIX_BYTES + shared, value);
-    if (filter != null) {
-      filter.add(key.array(), keyEnd);
-    }
-    entries++;
-    keyBytes += key.length();
-    valueBytes += value.length();
   }
 
-  private int sharedWithLast(Span next) {
-    byte[] last = key.array();
-    int shared =
-        Arrays.mismatch(
-            last,
-            Space.PREFIX_BYTES,
-            keyEnd,
-            next.array(),
-            next.from(),
-            next.from() + next.length());
-    if (shared < 0
-        || shared == next.length()
-        || (Space.PREFIX_BYTES + shared < keyEnd
-            && Byte.compareUnsigned(
-                    last[Space.PREFIX_BYTES + shared], next.array()[next.from() + shared])
-                > 0)) {
-      throw new IllegalArgumentException("the key " + next.copy() + " is out of order");
+  /** Adds entries until the block is full, and returns the first that is left. */
+  private int pack(Chunk chunk, int from, int to) {
+    int entry = from;
+    do {
+      int shared = entry == from ? sharedWithLast(chunk, entry) : sharedWithPrevious(chunk, entry);
+      data.add(slot, chunk, entry, shared);
+      keyBytes += chunk.keyLength(entry);
+    } while (++entry < to && data.size() < Tuning.BLOCK_BYTES);
+    return entry;
+  }
+
+  private int sharedWithLast(Chunk chunk, int entry) {
+    if (lastKey(new Span()).compareTo(chunk.key(entry, new Span())) >= 0) {
+      throw outOfOrder(chunk, entry);
+    }
+    return Arrays.mismatch(
+        key.array(),
+        Space.PREFIX_BYTES,
+        key.length(),
+        chunk.data(),
+        chunk.start(entry),
+        chunk.split(entry));
+  }
+
+  private static int sharedWithPrevious(Chunk chunk, int entry) {
+    int last = chunk.start(entry - 1);
+    int lastLength = chunk.split(entry - 1) - last;
+    int next = chunk.start(entry);
+    int nextLength = chunk.split(entry) - next;
+    int shared = chunk.sharedLength(last, next, Math.min(lastLength, nextLength));
+    byte[] bytes = chunk.data();
+    if (shared == nextLength
+        || (shared < lastLength && (bytes[last + shared] & 0xff) > (bytes[next + shared] & 0xff))) {
+      throw outOfOrder(chunk, entry);
     }
     return shared;
   }
 
+  private static IllegalArgumentException outOfOrder(Chunk chunk, int entry) {
+    return new IllegalArgumentException("the key " + chunk.copyKey(entry) + " is out of order");
+  }
+
   /** Shows the last key that was added. */
   public Span lastKey(Span into) {
-    return into.set(key.array(), Space.PREFIX_BYTES, keyEnd - Space.PREFIX_BYTES);
+    return into.set(key.array(), Space.PREFIX_BYTES, key.length() - Space.PREFIX_BYTES);
   }
 
   /** Writes the data block, and ends the partitions that have reached a size. */
   private void endBlock(int partitionBytes) {
-    byte[] lastKey = Arrays.copyOf(key.array(), keyEnd);
+    byte[] lastKey = key.copy();
     Encoder block = data.finish();
     index.add(lastKey, output.addCompressed(block.array(), block.length()));
     data.clear();
@@ -165,8 +189,8 @@ public final class TableWriter implements AutoCloseable {
         .number("rocksdb.key.smallest.seqno", 0)
         .number("rocksdb.num.data.blocks", blocks)
         .number("rocksdb.num.entries", entries)
-        .number("rocksdb.raw.key.size", keyBytes)
-        .number("rocksdb.raw.value.size", valueBytes);
+        .number("rocksdb.raw.key.size", keyBytes + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
+        .number("rocksdb.raw.value.size", entryBytes - keyBytes);
   }
 
   /** Returns 20 random digits in base 36. */

@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.store.sst.MergeScan;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Keys;
@@ -28,17 +29,25 @@ public record Frozen(Space live, Space images, Tally tally) {
     return image.equals(ABSENT) ? null : Keys.suffix(image, 1);
   }
 
+  /** Shows the value that an image holds, or returns false if the key was absent. */
+  private static boolean unwrap(Span image, Span into) {
+    into.set(image.array(), image.from() + 1, image.length() - 1);
+    return image.startsWith(Span.of(PRESENT));
+  }
+
   public Scan scan(View view, KeyRange range, SpaceScan.Order order) {
-    return over(view.scan(live, range, order), view, range, order);
+    return new Overlay(
+        view.scan(live, range, order),
+        view.scan(images, range, order),
+        order == SpaceScan.Order.REVERSE ? -1 : 1);
   }
 
   /**
-   * Turns a scan of the live entries into one of the frozen. It may show any moment from the freeze
-   * to the view.
+   * Turns a scan of the live entries' files into one of the frozen. They may show any moment from
+   * the freeze to the view.
    */
-  public Scan over(Scan entries, View view, KeyRange range, SpaceScan.Order order) {
-    return new Overlay(
-        entries, view.scan(images, range, order), order == SpaceScan.Order.REVERSE ? -1 : 1);
+  public MergeScan over(MergeScan files, View view, KeyRange range) {
+    return files.under(view.scan(images, range, SpaceScan.Order.BULK), Frozen::unwrap);
   }
 
   private static final class Overlay implements Scan {
@@ -75,9 +84,7 @@ public record Frozen(Space live, Space images, Tally tally) {
         if (side < 0) {
           return true;
         }
-        Span image = images.value();
-        if (image.startsWith(Span.of(PRESENT))) {
-          earlier.set(image.array(), image.from() + 1, image.length() - 1);
+        if (unwrap(images.value(), earlier)) {
           return true;
         }
       }

@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.store.rocks.Chunk;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.anabranch.base.Bytes;
@@ -34,13 +35,19 @@ public record Tally(long count, long digest) {
   }
 
   private static long hash(Span key, Span value) {
-    // A plain sum of the two hashes would not notice values that changed places.
-    long mixed = (hash(key) ^ Long.rotateLeft(hash(value), 31)) * ODD_MULTIPLIER;
-    return mixed ^ (mixed >>> 29);
+    return mix(
+        hash(key.array(), key.from(), key.length()),
+        hash(value.array(), value.from(), value.length()));
   }
 
-  private static long hash(Span span) {
-    return HASH.hashBytesToLong(span.array(), span.from(), span.length());
+  private static long hash(byte[] bytes, int from, int length) {
+    return HASH.hashBytesToLong(bytes, from, length);
+  }
+
+  /** A plain sum of the two hashes would not notice values that changed places. */
+  private static long mix(long keyHash, long valueHash) {
+    long mixed = (keyHash ^ Long.rotateLeft(valueHash, 31)) * ODD_MULTIPLIER;
+    return mixed ^ (mixed >>> 29);
   }
 
   /** Returns the key of a space's tally in {@link Space#TALLIES}. */
@@ -69,6 +76,19 @@ public record Tally(long count, long digest) {
     public void add(Span key, Span value) {
       count++;
       digest += hash(key, value);
+    }
+
+    public void add(Chunk chunk) {
+      byte[] data = chunk.data();
+      long sum = 0;
+      for (int entry = 0; entry < chunk.count(); entry++) {
+        int start = chunk.start(entry);
+        int split = chunk.split(entry);
+        sum +=
+            mix(hash(data, start, split - start), hash(data, split, chunk.start(entry + 1) - split));
+      }
+      count += chunk.count();
+      digest += sum;
     }
 
     public Tally tally() {
