@@ -1,11 +1,17 @@
 package io.anabranch.model.row;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import io.anabranch.base.Bytes;
-import io.anabranch.model.type.Values;
 import java.util.Arrays;
 
 /** A growing run of bytes that one thread reuses from row to row. */
 public final class Buffer {
+  /** Reads or writes eight bytes at once, since no branch predicts the end of a loop over a few. */
+  static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
   private byte[] array = new byte[128];
   private int length;
 
@@ -24,8 +30,7 @@ public final class Buffer {
   }
 
   public void put(int oneByte) {
-    int at = extend(1);
-    array[at] = (byte) oneByte;
+    room(1)[length++] = (byte) oneByte;
   }
 
   public void put(byte[] bytes) {
@@ -33,14 +38,33 @@ public final class Buffer {
   }
 
   public void put(byte[] bytes, int from, int count) {
-    int at = extend(count);
-    System.arraycopy(bytes, from, array, at, count);
+    System.arraycopy(bytes, from, room(count), length, count);
+    length += count;
   }
 
   /** Appends a number's low bytes, the most significant first. */
   public void putLong(long value, int width) {
-    int at = extend(width);
-    Values.writeLong(value, array, at, width);
+    WORD.set(room(Long.BYTES), length, value << (Long.SIZE - Byte.SIZE * width));
+    length += width;
+  }
+
+  /** Appends one byte, and then a number's low bytes. */
+  void putTagged(int tag, long value, int width) {
+    byte[] bytes = room(1 + Long.BYTES);
+    int at = length;
+    bytes[at] = (byte) tag;
+    WORD.set(bytes, at + 1, value << (Long.SIZE - Byte.SIZE * width));
+    length = at + 1 + width;
+  }
+
+  /** Appends some bytes between two others. */
+  void putBetween(int before, byte[] bytes, int from, int count, int after) {
+    byte[] target = room(count + 2);
+    int at = length;
+    target[at] = (byte) before;
+    System.arraycopy(bytes, from, target, at + 1, count);
+    target[at + 1 + count] = (byte) after;
+    length = at + count + 2;
   }
 
   /** Flips every bit from an offset on, which reverses the order of prefix-free runs. */
@@ -54,12 +78,13 @@ public final class Buffer {
     return Bytes.wrap(Arrays.copyOf(array, length));
   }
 
-  private int extend(int count) {
-    int at = length;
-    length += count;
-    if (length > array.length) {
-      array = Arrays.copyOf(array, Math.max(length, 2 * array.length));
-    }
-    return at;
+  /** Returns the array, once it has room for so many more bytes. */
+  private byte[] room(int count) {
+    return length + count <= array.length ? array : grow(count);
+  }
+
+  private byte[] grow(int count) {
+    array = Arrays.copyOf(array, Math.max(length + count, 2 * array.length));
+    return array;
   }
 }

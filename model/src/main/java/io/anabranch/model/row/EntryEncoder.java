@@ -1,5 +1,7 @@
 package io.anabranch.model.row;
 
+import io.anabranch.model.expr.Exprs;
+import java.util.stream.Stream;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
@@ -35,6 +37,9 @@ public final class EntryEncoder {
   /** For each part, the field that holds it as it is, or -1 if it must be computed. */
   private final int[] fields;
 
+  /** How many of a row's first fields hold all that the index reads. */
+  private final int fieldsRead;
+
   private final Buffer scratch = new Buffer();
   private int prefixLength;
   private boolean hasNull;
@@ -48,6 +53,12 @@ public final class EntryEncoder {
             .map(part -> Evaluator.compile(part.value(), layout))
             .toArray(Evaluator[]::new);
     fields = parts.stream().mapToInt(part -> RowCodec.storedField(layout, part.value())).toArray();
+    fieldsRead =
+        Stream.concat(parts.stream().map(Index.Part::value), Stream.ofNullable(predicate))
+            .flatMap(expr -> Exprs.columns(expr).stream())
+            .mapToInt(column -> RowCodec.fieldOf(layout, column) + 1)
+            .max()
+            .orElse(0);
   }
 
   /**
@@ -65,26 +76,31 @@ public final class EntryEncoder {
   public boolean encode(
       byte[] key, int keyFrom, int keyLength, byte[] row, int from, int length, Buffer out) {
     out.clear();
-    frame.row(row, from, length);
+    RowView view = frame.view();
+    view.wrapFirst(fieldsRead, row, from, length);
     if (predicate != null && !predicate.test(frame)) {
       return false;
     }
     hasNull = false;
     for (int i = 0; i < fields.length; i++) {
-      int start = out.length();
-      putPart(i, out);
-      hasNull |= KeyPart.isNull(out.array(), start);
+      int field = fields[i];
+      if (field >= 0) {
+        hasNull |= view.isNull(field);
+        codec.part(i).putField(view, field, out);
+      } else {
+        int start = out.length();
+        putComputed(i, out);
+        hasNull |= KeyPart.isNull(out.array(), start);
+      }
     }
     prefixLength = out.length();
     out.put(key, keyFrom, keyLength);
     return true;
   }
 
-  private void putPart(int index, Buffer out) {
+  private void putComputed(int index, Buffer out) {
     KeyPart part = codec.part(index);
-    if (fields[index] >= 0) {
-      part.putField(frame.view(), fields[index], out);
-    } else if (part.type().isLong()) {
+    if (part.isLong()) {
       long value = values[index].evaluateLong(frame);
       if (frame.wasNull()) {
         part.put(null, out);

@@ -22,18 +22,43 @@ import org.jspecify.annotations.Nullable;
  * sign and width, then that many bytes. Any other value is a marker, then bytes that sort rightly,
  * ended by 0x00, with 0x00 and 0x01 inside them escaped. A descending part has every bit flipped.
  */
-record KeyPart(Type type, boolean descending, boolean nullsFirst) {
+final class KeyPart {
   private static final byte LOW_NULL = 0x00;
   private static final byte HIGH_NULL = (byte) 0xFF;
   private static final int ZERO_TAG = 0x80;
   private static final int MARKER = 0x40;
   private static final byte END = 0x00;
   private static final byte ESCAPE = 0x01;
+  private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** The bytes between which every value's first byte lies, in either direction. */
   static final byte BELOW_VALUES = LOW_NULL + 1;
 
   static final byte ABOVE_VALUES = HIGH_NULL;
+
+  private final Type type;
+  private final boolean descending;
+  private final boolean nullsFirst;
+  private final boolean isLong;
+  private final boolean isPadded;
+  private final boolean storedFormSorts;
+
+  KeyPart(Type type, boolean descending, boolean nullsFirst) {
+    this.type = type;
+    this.descending = descending;
+    this.nullsFirst = nullsFirst;
+    isLong = type.isLong();
+    isPadded = type.kind() == Kind.CHAR;
+    storedFormSorts = storedFormSorts(type);
+  }
+
+  boolean descending() {
+    return descending;
+  }
+
+  boolean isLong() {
+    return isLong;
+  }
 
   static KeyPart ascending(Type type) {
     return new KeyPart(type, false, false);
@@ -42,7 +67,7 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
   void put(@Nullable Object value, Buffer out) {
     if (value == null) {
       out.put(nullsFirst ? LOW_NULL : HIGH_NULL);
-    } else if (type.isLong()) {
+    } else if (isLong) {
       putLong((Long) value, out);
     } else {
       byte[] sortable = sortable(value);
@@ -54,9 +79,9 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
   void putField(RowView row, int field, Buffer out) {
     if (row.isNull(field)) {
       put(null, out);
-    } else if (type.isLong()) {
+    } else if (isLong) {
       putLong(row.getLong(field), out);
-    } else if (storedFormSorts()) {
+    } else if (storedFormSorts) {
       putRun(row.bytes(), row.valueStart(field), row.valueLength(field), out);
     } else {
       put(row.get(field, type), out);
@@ -66,8 +91,7 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
   void putLong(long value, Buffer out) {
     int start = out.length();
     int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value < 0 ? ~value : value)) / Byte.SIZE;
-    out.put(value < 0 ? ZERO_TAG - 1 - width : ZERO_TAG + width);
-    out.putLong(value, width);
+    out.putTagged(value < 0 ? ZERO_TAG - 1 - width : ZERO_TAG + width, value, width);
     if (descending) {
       out.invert(start);
     }
@@ -76,9 +100,34 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
   private void putRun(byte[] bytes, int from, int length, Buffer out) {
     int start = out.length();
     int end = from + length;
-    while (type.kind() == Kind.CHAR && end > from && bytes[end - 1] == ' ') {
+    while (isPadded && end > from && bytes[end - 1] == ' ') {
       end--;
     }
+    if (mayNeedEscapes(bytes, from, end)) {
+      putEscaped(bytes, from, end, out);
+    } else {
+      out.putBetween(MARKER, bytes, from, end - from, END);
+    }
+    if (descending) {
+      out.invert(start);
+    }
+  }
+
+  /** Looks at eight bytes at a time, where the array has so many. */
+  private static boolean mayNeedEscapes(byte[] bytes, int from, int end) {
+    if (end + Long.BYTES > bytes.length) {
+      return true;
+    }
+    long low = 0;
+    for (int at = from; at < end; at += Long.BYTES) {
+      int past = Math.max(0, at + Long.BYTES - end);
+      long word = (long) Buffer.WORD.get(bytes, at) | ~(-1L << (Byte.SIZE * past));
+      low |= (word - EACH_BYTE * (ESCAPE + 1)) & ~word;
+    }
+    return (low & (EACH_BYTE << (Byte.SIZE - 1))) != 0;
+  }
+
+  private static void putEscaped(byte[] bytes, int from, int end, Buffer out) {
     out.put(MARKER);
     for (int i = from; i < end; i++) {
       if (bytes[i] == END || bytes[i] == ESCAPE) {
@@ -90,12 +139,9 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
     }
     out.put(bytes, from, end - from);
     out.put(END);
-    if (descending) {
-      out.invert(start);
-    }
   }
 
-  private boolean storedFormSorts() {
+  private static boolean storedFormSorts(Type type) {
     return switch (type.kind()) {
       case NUMERIC, REAL, DOUBLE, JSONB, INTERVAL -> false;
       default -> true;
@@ -125,7 +171,7 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
     if (isNull(key, from)) {
       return from + 1;
     }
-    if (type.isLong()) {
+    if (isLong) {
       int tag = at(key, from);
       return from + 1 + (tag < ZERO_TAG ? ZERO_TAG - 1 - tag : tag - ZERO_TAG);
     }
@@ -142,7 +188,7 @@ record KeyPart(Type type, boolean descending, boolean nullsFirst) {
       return null;
     }
     int end = end(key, from);
-    if (type.isLong()) {
+    if (isLong) {
       long value = at(key, from) < ZERO_TAG ? -1 : 0;
       for (int i = from + 1; i < end; i++) {
         value = (value << Byte.SIZE) | at(key, i);

@@ -25,8 +25,7 @@ public final class RowFormat {
 
   public static void putLong(long value, Buffer out) {
     int width = Values.longWidth(value);
-    out.put(width + 1);
-    out.putLong(value, width);
+    out.putTagged(width + 1, value, width);
   }
 
   public static void put(Type type, @Nullable Object value, Buffer out) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of one stored row after another where they lie, for one thread. */
 public final class RowView {
+  private static final String MISMATCH = "does not match its layout";
+
   /** Where each field's header starts, and last where the row ends. */
   private final int[] starts;
 
@@ -33,30 +35,51 @@ public final class RowView {
 
   /** Finds the fields of a row, whose bytes must stay unchanged while they are read. */
   public RowView wrap(byte[] row, int from, int length) {
+    if (wrapFirst(lengths.length, row, from, length) != from + length) {
+      throw corrupt(MISMATCH);
+    }
+    return this;
+  }
+
+  /** Finds only a row's first fields, and returns where they end. No others may be read. */
+  public int wrapFirst(int fields, byte[] row, int from, int length) {
     int end = from + length;
     if (length == 0 || row[from] != RowFormat.VERSION) {
       throw corrupt("is in an unknown format");
     }
+    int[] starts = this.starts;
+    int[] lengths = this.lengths;
     int at = from + 1;
     int field = 0;
-    for (; field < lengths.length && at < end; field++) {
+    for (; field < fields && at < end; field++) {
       starts[field] = at;
-      int header = row[at++];
-      if (header < 0) {
-        header &= 0x7F;
-        for (int shift = 7; row[at - 1] < 0 && at < end; shift += 7) {
-          header |= (row[at++] & 0x7F) << shift;
-        }
+      int header = row[at];
+      if (header > 0) {
+        lengths[field] = header - 1;
+        at += header;
+      } else {
+        at = readHeader(row, at, end, field);
       }
-      lengths[field] = header - 1;
-      at += Math.max(header - 1, 0);
     }
-    if (field < lengths.length || at != end) {
-      throw corrupt("does not match its layout");
+    if (field < fields || at > end) {
+      throw corrupt(MISMATCH);
     }
     starts[field] = at;
-    bytes = row;
-    return this;
+    if (bytes != row) {
+      // Storing a reference costs the collector's barrier, and a build's rows share an array.
+      bytes = row;
+    }
+    return at;
+  }
+
+  /** Reads a header of any form, and returns where its field ends. */
+  private int readHeader(byte[] row, int at, int end, int field) {
+    int header = row[at++] & 0x7F;
+    for (int shift = 7; row[at - 1] < 0 && at < end; shift += 7) {
+      header |= (row[at++] & 0x7F) << shift;
+    }
+    lengths[field] = header - 1;
+    return at + Math.max(header - 1, 0);
   }
 
   private static SqlException corrupt(String how) {
@@ -69,7 +92,11 @@ public final class RowView {
 
   /** Returns a field that is not NULL, of a type that is held as a long. */
   public long getLong(int field) {
-    return Values.readLong(bytes, valueStart(field), lengths[field]);
+    int width = lengths[field];
+    int start = starts[field] + 1;
+    return width == 0 || start + Long.BYTES > bytes.length
+        ? Values.readLong(bytes, start, width)
+        : (long) Buffer.WORD.get(bytes, start) >> (Long.SIZE - Byte.SIZE * width);
   }
 
   public @Nullable Object get(int field, Type type) {

@@ -52,7 +52,7 @@ public final class Tuning implements AutoCloseable {
     return new BlockBasedTableConfig()
         .setBlockCache(cache)
         .setFormatVersion(TABLE_VERSION)
-        .setChecksumType(ChecksumType.kXXH3)
+        .setChecksumType(ChecksumType.kCRC32c)
         .setIndexBlockRestartInterval(1)
         .setBlockSize(BLOCK_BYTES)
         .setIndexType(IndexType.kTwoLevelIndexSearch)

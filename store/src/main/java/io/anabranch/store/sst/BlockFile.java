@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import java.util.Arrays;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
@@ -13,10 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a table's blocks, checks them and decompresses them. */
 final class BlockFile implements AutoCloseable {
+  /** A sync of the Raft log waits behind the reads that the disk already has, so they are small. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
   private final Path path;
   private final FileChannel channel;
   private final Encoder stored = new Encoder();
   private final Decoder in = new Decoder();
+  private byte checksumKind = Format.CRC32C_CHECKSUM;
+
+  /** Where in the file the bytes of {@link #stored} start. */
+  private long storedFrom;
+
 
   /** What a reader needs of a table's footer and properties. */
   record Contents(
@@ -30,13 +39,16 @@ final class BlockFile implements AutoCloseable {
     channel = Failures.call(() -> FileChannel.open(path));
   }
 
+  /** Reads the footer, which also says how the blocks are checked. */
   Contents contents() {
-    byte[] footer = fetch(Failures.call(channel::size) - Format.FOOTER_BYTES, Format.FOOTER_BYTES);
+    int at = fetch(Failures.call(channel::size) - Format.FOOTER_BYTES, Format.FOOTER_BYTES);
+    byte[] footer = Arrays.copyOfRange(stored.array(), at, at + Format.FOOTER_BYTES);
     if ((long) Format.LONG.get(footer, Format.FOOTER_MAGIC_AT) != Format.MAGIC
         || (int) Format.INT.get(footer, Format.FOOTER_VERSION_AT) != Tuning.TABLE_VERSION
-        || footer[0] != Format.XXH3_CHECKSUM) {
+        || (footer[0] != Format.CRC32C_CHECKSUM && footer[0] != Format.XXH3_CHECKSUM)) {
       throw damaged("has an unknown footer");
     }
+    checksumKind = footer[0];
     Format.Handle names = footerHandle(in.at(footer, 1));
     Format.Handle index = footerHandle(in);
     Format.Handle properties = Format.Handle.read(require(names, Format.PROPERTIES));
@@ -80,35 +92,44 @@ final class BlockFile implements AutoCloseable {
   /** Replaces the content of a buffer with a block. */
   void read(Format.Handle handle, Encoder into) {
     int size = handle.size();
-    byte[] bytes = fetch(handle.offset(), size + Format.TRAILER_BYTES);
-    byte compression = bytes[size];
-    if (Format.checksum(bytes, 0, size, compression) != (int) Format.INT.get(bytes, size + 1)) {
+    int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
+    byte[] bytes = stored.array();
+    byte compression = bytes[at + size];
+    if (Format.checksum(checksumKind, bytes, at, size) != (int) Format.INT.get(bytes, at + size + 1)) {
       throw damaged("has a wrong checksum at " + handle.offset());
     }
     into.length(0);
     switch (compression) {
-      case Format.UNCOMPRESSED -> into.bytes(bytes, 0, size);
+      case Format.UNCOMPRESSED -> into.bytes(bytes, at, size);
       case Format.LZ4_COMPRESSED -> {
-        int length = Math.toIntExact(in.at(bytes, 0).varint());
+        int length = Math.toIntExact(in.at(bytes, at).varint());
         into.reserve(length);
         into.length(
             Format.LZ4
                 .safeDecompressor()
-                .decompress(bytes, in.position(), size - in.position(), into.array(), 0, length));
+                .decompress(bytes, in.position(), at + size - in.position(), into.array(), 0, length));
       }
       default -> throw damaged("has an unknown compression at " + handle.offset());
     }
   }
 
-  private byte[] fetch(long offset, int length) {
-    stored.reserve(length);
-    ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, length);
-    while (buffer.hasRemaining()) {
-      if (offset < 0 || Failures.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
-        throw damaged("is cut short");
+  /** Makes {@link #stored} hold some bytes of the file, and returns where in it they start. */
+  private int fetch(long offset, int length) {
+    long storedTo = storedFrom + stored.length();
+    if (offset < storedFrom || offset + length > storedTo) {
+      boolean follows = offset >= storedFrom && offset <= storedTo;
+      int wanted = follows ? Math.max(length, READ_AHEAD_BYTES) : length;
+      stored.length(0).reserve(wanted);
+      ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
+      while (buffer.position() < length) {
+        if (offset < 0 || Failures.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
+          throw damaged("is cut short");
+        }
       }
+      storedFrom = offset;
+      stored.length(buffer.position());
     }
-    return stored.array();
+    return (int) (offset - storedFrom);
   }
 
   StoreException damaged(String how) {

@@ -60,8 +60,8 @@ final class BlockOutput implements AutoCloseable {
   private Format.Handle seal(int start, byte compression) {
     int size = pending.length() - start;
     Format.Handle handle = new Format.Handle(written + start, size);
-    int checksum = Format.checksum(pending.array(), start, size, compression);
-    pending.fixed8(compression).fixed32(checksum);
+    pending.fixed8(compression);
+    pending.fixed32(Format.checksum(Format.CRC32C_CHECKSUM, pending.array(), start, size));
     if (pending.length() >= PIECE_BYTES) {
       // A partial page would go to the disk twice.
       write(pending.length() / PAGE_BYTES * PAGE_BYTES);
@@ -71,7 +71,7 @@ final class BlockOutput implements AutoCloseable {
 
   /** Ends the file with its footer, and makes it durable. */
   void finish(Format.Handle names, Format.Handle index) {
-    Encoder footer = new Encoder().fixed8(Format.XXH3_CHECKSUM);
+    Encoder footer = new Encoder().fixed8(Format.CRC32C_CHECKSUM);
     names.write(footer);
     index.write(footer);
     pending

@@ -40,12 +40,34 @@ final class BlockReader {
 
   /** Steps to an entry whose value states its length. */
   void next() {
+    byte[] bytes = in.array();
+    int at = in.position();
+    int shared = bytes[at];
+    int rest = bytes[at + 1];
+    int length = bytes[at + 2];
+    if ((shared | rest | length) < 0) {
+      nextWithLongLengths();
+    } else {
+      read(bytes, at + 3, shared, rest, length);
+    }
+  }
+
+  private void nextWithLongLengths() {
     int shared = (int) in.varint();
     int rest = (int) in.varint();
-    valueLength = (int) in.varint();
-    repeated = continuesKey(shared, rest);
-    readKey(shared, rest);
-    valueFrom = in.skip(valueLength);
+    int length = (int) in.varint();
+    read(in.array(), in.position(), shared, rest, length);
+  }
+
+  /** The first byte that is not shared nearly always differs, which spares the comparison. */
+  private void read(byte[] bytes, int at, int shared, int rest, int length) {
+    repeated =
+        (shared >= keyLength - Format.TAG_BYTES || key[shared] == bytes[at])
+            && continuesKey(bytes, at, shared, rest);
+    readKey(bytes, at, shared, rest);
+    valueFrom = at + rest;
+    valueLength = length;
+    in.moveTo(at + rest + length);
   }
 
   /** Steps to an entry of an index. */
@@ -54,27 +76,23 @@ final class BlockReader {
     if (shared != 0) {
       throw Failures.damaged("an index entry is not a restart");
     }
-    readKey(0, (int) in.varint());
+    int length = (int) in.varint();
+    readKey(in.array(), in.skip(length), 0, length);
     return Format.Handle.read(in);
   }
 
-  /** The first byte that is not shared nearly always differs, so a loop beats a library call. */
-  private boolean continuesKey(int shared, int rest) {
-    byte[] bytes = in.array();
-    for (int i = shared, at = in.position(); i < keyLength - Format.TAG_BYTES; i++, at++) {
-      if (i == shared + rest || key[i] != bytes[at]) {
-        return false;
-      }
-    }
-    return shared + rest == keyLength;
+  private boolean continuesKey(byte[] bytes, int at, int shared, int rest) {
+    int left = keyLength - Format.TAG_BYTES - shared;
+    return shared + rest == keyLength
+        && (left <= 0 || Arrays.equals(key, shared, shared + left, bytes, at, at + left));
   }
 
-  private void readKey(int shared, int rest) {
+  private void readKey(byte[] bytes, int at, int shared, int rest) {
     keyLength = shared + rest;
     if (keyLength > key.length) {
       key = Arrays.copyOf(key, 2 * keyLength);
     }
-    System.arraycopy(in.array(), in.skip(rest), key, shared, rest);
+    System.arraycopy(bytes, at, key, shared, rest);
   }
 
   /** Returns whether the key differs from the one before only in its tag. */

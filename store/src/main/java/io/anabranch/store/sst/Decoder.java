@@ -19,6 +19,10 @@ final class Decoder {
     return position;
   }
 
+  void moveTo(int newPosition) {
+    position = newPosition;
+  }
+
   /** Returns where the skipped bytes start. */
   int skip(int count) {
     position += count;

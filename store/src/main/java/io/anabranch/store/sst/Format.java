@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import java.util.zip.CRC32C;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.invoke.MethodHandles;
@@ -8,8 +9,9 @@ import java.nio.ByteOrder;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * RocksDB's block-based table, in the one variant that {@link Tuning} asks for: version 5, LZ4,
- * XXH3 checksums and a two-level index. RocksDB itself costs several native calls for each entry,
+ * RocksDB's block-based table, in the one variant that {@link Tuning} asks for: version 5, LZ4
+ * and a two-level index. Checksums are CRC32C, which the JVM computes in hardware, or XXH3 in older
+ * files. RocksDB itself costs several native calls for each entry,
  * which was most of a build's time.
  *
  * <p>A file is data blocks, filter partitions and their index, index partitions and their index,
@@ -20,6 +22,7 @@ final class Format {
   static final int FOOTER_BYTES = 53;
   static final int FOOTER_VERSION_AT = 41;
   static final int FOOTER_MAGIC_AT = 45;
+  static final byte CRC32C_CHECKSUM = 1;
   static final byte XXH3_CHECKSUM = 4;
   static final int TWO_LEVEL_INDEX = 2;
 
@@ -50,6 +53,7 @@ final class Format {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
+  private static final int CRC_MASK = 0xa282ead8;
   private static final int COMPRESSION_MULTIPLIER = 0x6b9083d9;
 
   /** Where a block lies, without its trailer. */
@@ -65,7 +69,14 @@ final class Format {
 
   private Format() {}
 
-  static int checksum(byte[] block, int from, int length, byte compression) {
-    return (int) XXH3.hashBytesToLong(block, from, length) ^ compression * COMPRESSION_MULTIPLIER;
+  /** Returns the checksum of a block that is followed by the byte that names its compression. */
+  static int checksum(byte kind, byte[] block, int from, int length) {
+    if (kind == XXH3_CHECKSUM) {
+      return (int) XXH3.hashBytesToLong(block, from, length)
+          ^ block[from + length] * COMPRESSION_MULTIPLIER;
+    }
+    CRC32C crc = new CRC32C();
+    crc.update(block, from, length + 1);
+    return Integer.rotateRight((int) crc.getValue(), 15) + CRC_MASK;
   }
 }

@@ -81,11 +81,20 @@ public record Tally(long count, long digest) {
     public void add(Chunk chunk) {
       byte[] data = chunk.data();
       long sum = 0;
+      long lastWord = 0;
+      long valueHash = 0;
       for (int entry = 0; entry < chunk.count(); entry++) {
         int start = chunk.start(entry);
         int split = chunk.split(entry);
-        sum +=
-            mix(hash(data, start, split - start), hash(data, split, chunk.start(entry + 1) - split));
+        int length = chunk.start(entry + 1) - split;
+        // An index's values are short and nearly all the same, so one hash serves many.
+        long word =
+            length < Long.BYTES ? (chunk.word(split) & ~(-1L >>> Byte.SIZE * length)) | length : 0;
+        if (word == 0 || word != lastWord) {
+          valueHash = hash(data, split, length);
+          lastWord = word;
+        }
+        sum += mix(hash(data, start, split - start), valueHash);
       }
       count += chunk.count();
       digest += sum;

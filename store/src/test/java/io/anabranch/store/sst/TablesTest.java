@@ -1,5 +1,14 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.store.rocks.Chunk;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ChecksumType;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,7 +97,11 @@ class TablesTest {
   private Path write(SortedMap<Bytes, Bytes> entries, boolean filtered) {
     Path file = folder.resolve("written.sst");
     try (TableWriter writer = new TableWriter(file, SLOT, filtered)) {
-      entries.forEach((key, value) -> writer.add(Span.of(key), Span.of(value)));
+      Chunk chunk = new Chunk();
+      entries.forEach((key, value) -> chunk.add(Span.of(key), Span.of(value)));
+      for (int from = 0, step = 1; from < chunk.count(); from += step++) {
+        writer.add(chunk, from, Math.min(chunk.count(), from + step));
+      }
       writer.finish();
     }
     return file;
@@ -99,6 +112,18 @@ class TablesTest {
     try (scan) {
       while (scan.next()) {
         entries.add(Map.entry(scan.key().copy(), scan.value().copy()));
+      }
+    }
+    return entries;
+  }
+
+  private static List<Map.Entry<Bytes, Bytes>> read(MergeScan scan) {
+    List<Map.Entry<Bytes, Bytes>> entries = new ArrayList<>();
+    try (scan) {
+      for (Chunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
+        for (int i = 0; i < chunk.count(); i++) {
+          entries.add(Map.entry(chunk.copyKey(i), chunk.value(i, new Span()).copy()));
+        }
       }
     }
     return entries;
@@ -251,12 +276,42 @@ class TablesTest {
 
   @Test
   void keysOutOfOrderAreRefused() {
-    try (TableWriter writer = new TableWriter(folder.resolve("written.sst"), SLOT, false)) {
-      writer.add(Span.of(Keys.of(200)), new Span());
-      for (Bytes key : List.of(Keys.of(200), Keys.of(100), Bytes.wrap(new byte[3]))) {
-        assertThatThrownBy(() -> writer.add(Span.of(key), new Span()))
-            .hasMessageContaining("out of order");
+    for (Bytes key : List.of(Keys.of(200), Keys.of(100), Bytes.wrap(new byte[3]))) {
+      Chunk chunk = new Chunk();
+      chunk.add(Span.of(Keys.of(200)), new Span());
+      chunk.add(Span.of(key), new Span());
+      try (TableWriter writer = new TableWriter(folder.resolve("apart.sst"), SLOT, false)) {
+        writer.add(chunk, 0, 1);
+        assertThatThrownBy(() -> writer.add(chunk, 1, 2)).hasMessageContaining("out of order");
+      }
+      try (TableWriter writer = new TableWriter(folder.resolve("together.sst"), SLOT, false)) {
+        assertThatThrownBy(() -> writer.add(chunk, 0, 2)).hasMessageContaining("out of order");
       }
     }
+  }
+
+  @Test
+  void aFileWithTheOlderChecksumsIsRead() throws RocksDBException {
+    NavigableMap<Bytes, Bytes> entries = entries(new SplittableRandom(1), 2000);
+    BlockBasedTableConfig table =
+        new BlockBasedTableConfig()
+            .setFormatVersion(Tuning.TABLE_VERSION)
+            .setChecksumType(ChecksumType.kXXH3)
+            .setIndexType(IndexType.kTwoLevelIndexSearch);
+    try (var options = new Options().setTableFormatConfig(table);
+        var environment = new EnvOptions();
+        var writer =
+            new SstFileWriter(
+                environment, options.setCompressionType(CompressionType.LZ4_COMPRESSION))) {
+      writer.open(folder.resolve("older.sst").toString());
+      for (var entry : entries.entrySet()) {
+        writer.put(space.stored(entry.getKey()), entry.getValue().array());
+      }
+      writer.finish();
+    }
+    rocks.families().ingest(space.family(), List.of(folder.resolve("older.sst")));
+
+    assertThat(read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+        .isEqualTo(List.copyOf(entries.entrySet()));
   }
 }
