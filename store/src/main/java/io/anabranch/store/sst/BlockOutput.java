@@ -8,7 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 
 /**
  * Appends blocks to a new table. It syncs each small piece as it goes, so that a sync of the Raft
@@ -17,9 +17,12 @@ import net.jpountz.lz4.LZ4Compressor;
 final class BlockOutput implements AutoCloseable {
   private static final int PIECE_BYTES = 256 << 10;
   private static final int PAGE_BYTES = 4 << 10;
-  private static final LZ4Compressor COMPRESSOR = Format.LZ4.fastCompressor();
+
+  /** Looking for a match at every other byte takes a fifth less time, for 3% more bytes. */
+  private static final int ACCELERATION = 2;
 
   private final FileChannel channel;
+  private final LZ4JNIFastResetCompressor compressor;
   private final Encoder pending = new Encoder();
   private long written;
 
@@ -31,6 +34,7 @@ final class BlockOutput implements AutoCloseable {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.WRITE));
+    compressor = Format.LZ4.fastResetCompressor(ACCELERATION);
   }
 
   long offset() {
@@ -46,9 +50,9 @@ final class BlockOutput implements AutoCloseable {
   /** Compresses the block, unless that saves less than an eighth. */
   Format.Handle addCompressed(byte[] block, int length) {
     int start = pending.length();
-    int room = COMPRESSOR.maxCompressedLength(length);
+    int room = compressor.maxCompressedLength(length);
     pending.varint(length).reserve(room);
-    int size = COMPRESSOR.compress(block, 0, length, pending.array(), pending.length(), room);
+    int size = compressor.compress(block, 0, length, pending.array(), pending.length(), room);
     if (size > length - length / 8) {
       pending.length(start);
       return add(block, length);
@@ -96,6 +100,7 @@ final class BlockOutput implements AutoCloseable {
 
   @Override
   public void close() {
+    compressor.close();
     Failures.run(channel::close);
   }
 }
