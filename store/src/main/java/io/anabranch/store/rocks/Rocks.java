@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.SqlException;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
@@ -61,6 +62,7 @@ public final class Rocks implements AutoCloseable {
   private final Families families;
   private final boolean repeatable;
   private boolean closed;
+  private volatile boolean closing;
 
   public Rocks(Path folder, Tuning tuning, Use use) {
     repeatable = tuning.repeatable();
@@ -155,6 +157,11 @@ public final class Rocks implements AutoCloseable {
       try {
         if (!closed) {
           task.run();
+        }
+      } catch (SqlException e) {
+        // Closing refuses new views before it waits for the task, which is then dropped half-way.
+        if (!closing) {
+          throw e;
         }
       } finally {
         lifetime.readLock().unlock();
@@ -356,6 +363,7 @@ public final class Rocks implements AutoCloseable {
     if (closed) {
       return;
     }
+    closing = true;
     // Ends a long compaction that a caller is waiting for.
     database.cancelAllBackgroundWork(false);
     // A thread that waits for a view keeps the database open.
