@@ -4,11 +4,13 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -35,7 +37,8 @@ import java.util.stream.Stream;
 /**
  * Times the standard change on one store, without the layers above it, under 1,000 writes a second
  * that each sync a log first. Arguments: folder, rows, memory in MB, repeats, and a variant:
- * standard, scattered, unique, rekey, five (indexes), wide (rows of 1 KB), ship or reshape.
+ * standard, scattered, unique, rekey, five (indexes), wide (rows of 1 KB), jsonb (of 20 KB, and 10
+ * writes a second), ship or reshape.
  */
 final class BuildBenchmark {
   private static final TreeId ROOT = new TreeId(1);
@@ -52,6 +55,8 @@ final class BuildBenchmark {
           Type.TEXT,
           Type.TIMESTAMP,
           Type.TEXT);
+  private static final Layout DOCUMENTS = layout(List.of(Type.BIGINT, Type.INTEGER, Type.JSONB));
+  private static final int LINES_PER_DOCUMENT = 200;
   private static final Layout LAYOUT = layout(TYPES);
   private static final RowCodec CODEC = new RowCodec(LAYOUT);
   private static final List<String> SERVICES =
@@ -67,11 +72,13 @@ final class BuildBenchmark {
 
   private final Replica replica;
   private final long rows;
-  private final int memos;
+  private final String variant;
+  private final Map<TreeId, TreeDef> table;
   private final RandomGenerator random = new SplittableRandom(1);
 
-  private BuildBenchmark(Replica replica, long rows, int memos) {
-    this.memos = memos;
+  private BuildBenchmark(Replica replica, long rows, String variant) {
+    this.variant = variant;
+    table = variant.equals("jsonb") ? Map.of(ROOT, new TreeDef.Root(DOCUMENTS)) : TABLE;
     this.replica = replica;
     this.rows = rows;
   }
@@ -80,8 +87,7 @@ final class BuildBenchmark {
     Storage storage = Storage.start(Long.parseLong(arguments[2]) << 20, Replica.SCHEDULER);
     try (Replica replica = new Replica(Path.of(arguments[0]), storage)) {
       BuildBenchmark benchmark =
-          new BuildBenchmark(
-              replica, Long.parseLong(arguments[1]), arguments[4].equals("wide") ? 22 : 1);
+          new BuildBenchmark(replica, Long.parseLong(arguments[1]), arguments[4]);
       if (arguments[4].equals("reshape")) {
         benchmark.timeReshapes();
         return;
@@ -89,7 +95,7 @@ final class BuildBenchmark {
       benchmark.load();
       replica.store.flush();
       for (int i = 0; i < Integer.parseInt(arguments[3]); i++) {
-        benchmark.measure(arguments[4]);
+        benchmark.measure();
       }
     }
   }
@@ -130,24 +136,58 @@ final class BuildBenchmark {
         + (" " + skewed(OWNERS, random) + random.nextInt(1_000_000, 10_000_000));
   }
 
-  /** The rows are like those of the standard table in {@code anabranch bench}. */
   private void put(Batch batch, long number, boolean exists) {
     long account = number / ROWS_PER_ACCOUNT;
     long charge = number % ROWS_PER_ACCOUNT;
-    long seconds = 725_000_000 + charge * 600_000 + random.nextInt(600_000);
-    Bytes row =
-        CODEC.encode(
-            List.<Object>of(
-                account,
-                charge,
-                account * 1000 + charge / 8,
-                (long) Math.exp(random.nextDouble(6, 14)),
-                skewed(CURRENCIES, new SplittableRandom(account)),
-                skewed(STATUSES, random),
-                seconds * 1_000_000,
-                Stream.generate(this::memo).limit(memos).collect(Collectors.joining(" "))));
-    Bytes key = CODEC.key(row);
+    Bytes row = variant.equals("jsonb") ? document(account, charge) : charge(account, charge);
+    Bytes key = CODEC.keyCodec().encode(List.of(account, charge));
     batch.write(ROOT, key, exists ? batch.get(ROOT, key) : null, row);
+  }
+
+  /** The member that the change takes is stored last. */
+  private Bytes document(long account, long charge) {
+    String lines =
+        Stream.generate(() ->
+                "{\"memo\": \""
+                    + memo()
+                    + "\", \"cents\": "
+                    + random.nextInt(99_999)
+                    + ", \"status\": \""
+                    + skewed(STATUSES, random)
+                    + "\"}")
+            .limit(LINES_PER_DOCUMENT)
+            .collect(Collectors.joining(", "));
+    Json document = Json.parse("{\"lines\": [" + lines + "], \"reference\": \"" + memo() + "\"}");
+    return new RowCodec(DOCUMENTS).encode(List.of(account, charge, document));
+  }
+
+  /** Adds a column that holds one member of the document, and an index on that member. */
+  private Map<TreeId, TreeDef> extraction() {
+    List<Expr> values = new ArrayList<>(RowMapping.identity(DOCUMENTS).values());
+    Expr member = Tables.apply(values.getLast(), "->>", Exprs.constant(Type.TEXT, "reference"));
+    values.add(member);
+    Layout after = layout(values.stream().map(Expr::type).toList());
+    Map<TreeId, TreeDef> trees = new HashMap<>(table);
+    TreeId shadow = new TreeId(3);
+    trees.put(shadow, new TreeDef.Rows(ROOT, null, new RowMapping(DOCUMENTS, after, values)));
+    trees.put(new TreeId(4), Tables.index(shadow, null, null, false, member));
+    return trees;
+  }
+
+  /** The rows are like those of the standard table in {@code anabranch bench}. */
+  private Bytes charge(long account, long charge) {
+    int memos = variant.equals("wide") ? 22 : 1;
+    long seconds = 725_000_000 + charge * 600_000 + random.nextInt(600_000);
+    return CODEC.encode(
+        List.<Object>of(
+            account,
+            charge,
+            account * 1000 + charge / 8,
+            (long) Math.exp(random.nextDouble(6, 14)),
+            skewed(CURRENCIES, new SplittableRandom(account)),
+            skewed(STATUSES, random),
+            seconds * 1_000_000,
+            Stream.generate(this::memo).limit(memos).collect(Collectors.joining(" "))));
   }
 
   private void commit(Consumer<Batch> writes) {
@@ -164,7 +204,7 @@ final class BuildBenchmark {
   }
 
   private void load() {
-    reshape(TABLE);
+    reshape(table);
     long began = System.nanoTime();
     long present = replica.ask(store -> store.tree(ROOT, null).count());
     for (long next = present; next < rows; next += 1000) {
@@ -197,14 +237,14 @@ final class BuildBenchmark {
     System.out.println("reshape " + describe(millis.subList(1, millis.size())));
   }
 
-  private Map<TreeId, TreeDef> change(String variant) {
+  private Map<TreeId, TreeDef> change() {
     List<Expr> values =
         new ArrayList<>(IntStream.range(0, TYPES.size()).mapToObj(BuildBenchmark::column).toList());
     values.set(3, Typing.cast(column(3), Type.BIGINT));
     values.add(Tables.apply(values.get(3), "/", Tables.number(5)));
     Layout after = layout(values.stream().map(Expr::type).toList());
     if (variant.equals("rekey")) {
-      after = new Layout(after.fields(), List.of(new ColumnId(2), new ColumnId(0)));
+      after = new Layout(after.fields(), List.of(new ColumnId(6), new ColumnId(0)));
     }
     Map<TreeId, TreeDef> trees = new HashMap<>(TABLE);
     TreeId shadow = new TreeId(3);
@@ -212,8 +252,8 @@ final class BuildBenchmark {
     trees.put(
         new TreeId(4),
         switch (variant) {
-          case "scattered" -> index(shadow, false, 2, 5);
-          case "unique" -> index(shadow, true, 0, 2);
+          case "scattered" -> index(shadow, false, 6, 5);
+          case "unique" -> index(shadow, true, 7);
           default -> index(shadow, false, 0, 5, 2);
         });
     if (variant.equals("five")) {
@@ -225,10 +265,10 @@ final class BuildBenchmark {
     return trees;
   }
 
-  private void measure(String variant) throws IOException {
+  private void measure() throws IOException {
     CompletableFuture<Void> rest = Replica.SCHEDULER.after(Duration.ofSeconds(4));
     String idle = writeUntil(rest);
-    Map<TreeId, TreeDef> trees = change(variant);
+    Map<TreeId, TreeDef> trees = variant.equals("jsonb") ? extraction() : change();
     Duration cpu = cpu();
     long builderNanos = builderNanos();
     long began = System.nanoTime();
@@ -249,7 +289,7 @@ final class BuildBenchmark {
     if (variant.equals("ship")) {
       ship(trees);
     }
-    reshape(TABLE);
+    reshape(table);
     Replica.SCHEDULER.sleep(Duration.ofSeconds(3));
   }
 
@@ -293,7 +333,8 @@ final class BuildBenchmark {
   private static long builderNanos() {
     return Thread.getAllStackTraces().keySet().stream()
         .filter(thread -> thread.getName().startsWith("builder"))
-        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+        .mapToLong(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
         .sum();
   }
 
@@ -303,6 +344,7 @@ final class BuildBenchmark {
 
   /** Writes in an open loop, with one sync for all that are due, and describes the latencies. */
   private String writeUntil(CompletableFuture<?> end) throws IOException {
+    long interval = WRITE_INTERVAL_NANOS * (variant.equals("jsonb") ? 100 : 1);
     List<Double> total = new ArrayList<>();
     List<Double> applying = new ArrayList<>();
     try (FileChannel log =
@@ -317,7 +359,7 @@ final class BuildBenchmark {
       log.position(0).force(true);
       for (long due = System.nanoTime(); !end.isDone(); ) {
         LockSupport.parkNanos(due - System.nanoTime());
-        long count = 1 + Math.max(0, System.nanoTime() - due) / WRITE_INTERVAL_NANOS;
+        long count = 1 + Math.max(0, System.nanoTime() - due) / interval;
         log.write(ByteBuffer.allocate(300));
         log.force(false);
         long synced = System.nanoTime();
@@ -327,7 +369,7 @@ final class BuildBenchmark {
           }
         });
         applying.add((System.nanoTime() - synced) / 1e6);
-        for (int i = 0; i < count; i++, due += WRITE_INTERVAL_NANOS) {
+        for (int i = 0; i < count; i++, due += interval) {
           total.add((System.nanoTime() - due) / 1e6);
         }
       }

@@ -126,7 +126,7 @@ final class NodeCompiler {
   }
 
   private Node call(Call call) {
-    Node[] arguments = compileAll(call.arguments());
+    Node[] arguments = arguments(call);
     Signature signature = Functions.of(call);
     return switch (signature.implementation()) {
       case Signature.OnLongs(LongBinaryOperator operator) ->
@@ -142,6 +142,19 @@ final class NodeCompiler {
             return (strict && anyNull) ? null : body.apply(new Arguments(call, values, frame));
           };
     };
+  }
+
+  /** A call that takes one member of a jsonb column is given only that member. */
+  private Node[] arguments(Call call) {
+    Node[] arguments = compileAll(call.arguments());
+    if ((call.function().equals("->") || call.function().equals("->>"))
+        && call.arguments().getFirst() instanceof ColumnRef column
+        && call.arguments().getLast() instanceof Constant constant
+        && Exprs.value(constant) instanceof String key) {
+      int field = RowCodec.fieldOf(layout, column.column());
+      arguments[0] = frame -> frame.view().getOnly(field, key);
+    }
+    return arguments;
   }
 
   private static Node.OfLong arithmetic(

@@ -1,9 +1,9 @@
 package io.anabranch.model.row;
 
+import io.anabranch.base.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import io.anabranch.base.Bytes;
 import java.util.Arrays;
 
 /** A growing run of bytes that one thread reuses from row to row. */

@@ -1,15 +1,15 @@
 package io.anabranch.model.row;
 
-import io.anabranch.model.expr.Exprs;
-import java.util.stream.Stream;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class RowView {
   }
 
   /** Finds only a row's first fields, and returns where they end. No others may be read. */
+  @SuppressWarnings("ReferenceEquality") // The same array needs no store.
   public int wrapFirst(int fields, byte[] row, int from, int length) {
     int end = from + length;
     if (length == 0 || row[from] != RowFormat.VERSION) {
@@ -101,6 +103,11 @@ public final class RowView {
 
   public @Nullable Object get(int field, Type type) {
     return isNull(field) ? null : Values.decode(type, bytes, valueStart(field), lengths[field]);
+  }
+
+  /** Returns a jsonb field without any member but one, which spares parsing the others. */
+  public @Nullable Json getOnly(int field, String key) {
+    return isNull(field) ? null : Json.parseOnly(key, bytes, valueStart(field), lengths[field]);
   }
 
   /** Appends the fields from {@code first} to {@code last}, inclusive, to another row. */

@@ -71,6 +71,12 @@ public sealed interface Json {
     return JsonText.parse(text);
   }
 
+  /** Returns an object with only that member of a stored value, if it has one with the key. */
+  static Json parseOnly(String key, byte[] stored, int from, int length) {
+    Json member = JsonText.member(stored, from, length, key);
+    return new Members(member == null ? Map.of() : Map.of(key, member));
+  }
+
   /** Returns the word that jsonb_typeof gives. */
   default String typeName() {
     return switch (this) {

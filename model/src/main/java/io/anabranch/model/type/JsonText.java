@@ -45,6 +45,26 @@ final class JsonText {
     }
   }
 
+  /** Reads one member of a stored object. Other members are skipped, or never reached. */
+  static @Nullable Json member(byte[] stored, int from, int length, String key) {
+    try (JsonParser parser = FACTORY.createParser(stored, from, length)) {
+      if (parser.nextToken() != JsonToken.START_OBJECT) {
+        return null;
+      }
+      while (parser.nextToken() != JsonToken.END_OBJECT) {
+        boolean wanted = key.equals(parser.currentName());
+        JsonToken token = parser.nextToken();
+        if (wanted) {
+          return read(parser, token, 1);
+        }
+        parser.skipChildren();
+      }
+      return null;
+    } catch (IOException | NumberFormatException e) {
+      throw invalid();
+    }
+  }
+
   private static Json read(JsonParser parser, @Nullable JsonToken token, int depth)
       throws IOException {
     checkDepth(depth);

@@ -1,7 +1,7 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.sst.TableWriter;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.Buffer;
@@ -8,6 +7,7 @@ import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Span;
 import java.util.List;
 

@@ -1,8 +1,5 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Chunk;
-import java.util.Arrays;
-import java.util.BitSet;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Translator;
@@ -11,10 +8,13 @@ import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Reason;
 import io.anabranch.store.tree.RuleTest;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Compiles a build's members into sinks for one task. It is the bulk counterpart of the followers

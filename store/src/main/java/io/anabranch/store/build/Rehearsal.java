@@ -201,7 +201,8 @@ public final class Rehearsal implements AutoCloseable {
   private Product build(List<TableFile> source, KeyRange range) {
     Build build = change();
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
-    MergeScan live = new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
+    MergeScan live =
+        new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
     try (View view = crew.view();
         Task task = new Task(workshop, "built", build.members().size(), crew.shift());
         MergeScan scan = INPUT.over(live, view, range)) {

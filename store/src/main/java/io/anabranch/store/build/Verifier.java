@@ -1,9 +1,9 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;

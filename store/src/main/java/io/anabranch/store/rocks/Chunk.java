@@ -7,8 +7,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Entries side by side in one array that its owner reuses. Each step of a build is a short loop over
- * a chunk, which the compiler optimizes early and whatever its limits on inlining.
+ * Entries side by side in one array that its owner reuses. Each step of a build is a short loop
+ * over a chunk, which the compiler optimizes early and whatever its limits on inlining.
  */
 public final class Chunk {
   /** The size at which a chunk is passed on. It stays in the processor's nearest caches. */

@@ -1,8 +1,8 @@
 package io.anabranch.store.rocks;
 
-import io.anabranch.base.SqlException;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
 import java.io.IOException;

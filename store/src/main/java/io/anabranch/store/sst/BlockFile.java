@@ -1,6 +1,5 @@
 package io.anabranch.store.sst;
 
-import java.util.Arrays;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,6 @@ final class BlockFile implements AutoCloseable {
 
   /** Where in the file the bytes of {@link #stored} start. */
   private long storedFrom;
-
 
   /** What a reader needs of a table's footer and properties. */
   record Contents(
@@ -95,7 +94,8 @@ final class BlockFile implements AutoCloseable {
     int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
     byte[] bytes = stored.array();
     byte compression = bytes[at + size];
-    if (Format.checksum(checksumKind, bytes, at, size) != (int) Format.INT.get(bytes, at + size + 1)) {
+    if (Format.checksum(checksumKind, bytes, at, size)
+        != (int) Format.INT.get(bytes, at + size + 1)) {
       throw damaged("has a wrong checksum at " + handle.offset());
     }
     into.length(0);
@@ -107,7 +107,8 @@ final class BlockFile implements AutoCloseable {
         into.length(
             Format.LZ4
                 .safeDecompressor()
-                .decompress(bytes, in.position(), at + size - in.position(), into.array(), 0, length));
+                .decompress(
+                    bytes, in.position(), at + size - in.position(), into.array(), 0, length));
       }
       default -> throw damaged("has an unknown compression at " + handle.offset());
     }
@@ -122,7 +123,8 @@ final class BlockFile implements AutoCloseable {
       stored.length(0).reserve(wanted);
       ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
       while (buffer.position() < length) {
-        if (offset < 0 || Failures.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
+        if (offset < 0
+            || Failures.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
           throw damaged("is cut short");
         }
       }

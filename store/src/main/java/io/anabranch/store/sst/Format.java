@@ -1,18 +1,18 @@
 package io.anabranch.store.sst;
 
-import java.util.zip.CRC32C;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
- * RocksDB's block-based table, in the one variant that {@link Tuning} asks for: version 5, LZ4
- * and a two-level index. Checksums are CRC32C, which the JVM computes in hardware, or XXH3 in older
- * files. RocksDB itself costs several native calls for each entry,
- * which was most of a build's time.
+ * RocksDB's block-based table, in the one variant that {@link Tuning} asks for: version 5, LZ4 and
+ * a two-level index. Checksums are CRC32C, which the JVM computes in hardware, or XXH3 in older
+ * files. RocksDB itself costs several native calls for each entry, which was most of a build's
+ * time.
  *
  * <p>A file is data blocks, filter partitions and their index, index partitions and their index,
  * properties, a block that names those, and a footer. Each block is followed by a trailer.

@@ -1,8 +1,8 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;

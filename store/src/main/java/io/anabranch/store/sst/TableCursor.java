@@ -1,7 +1,7 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.store.StoreException;
 import io.anabranch.base.Bytes;
+import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.TableFile;

@@ -1,7 +1,7 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.store.rocks.Chunk;
 import io.anabranch.base.Bytes;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
@@ -189,7 +189,8 @@ public final class TableWriter implements AutoCloseable {
         .number("rocksdb.key.smallest.seqno", 0)
         .number("rocksdb.num.data.blocks", blocks)
         .number("rocksdb.num.entries", entries)
-        .number("rocksdb.raw.key.size", keyBytes + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
+        .number(
+            "rocksdb.raw.key.size", keyBytes + entries * (Space.PREFIX_BYTES + Format.TAG_BYTES))
         .number("rocksdb.raw.value.size", entryBytes - keyBytes);
   }
 

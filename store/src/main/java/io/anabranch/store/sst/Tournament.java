@@ -14,7 +14,9 @@ final class Tournament {
   /** The first bytes of each run's key, which decide most matches. */
   private final long[] heads;
 
-  /** The loser of each match. Match m is between the winners of 2m and 2m + 1, and runs are last. */
+  /**
+   * The loser of each match. Match m is between the winners of 2m and 2m + 1, and runs are last.
+   */
   private final int[] losers;
 
   private int winner;
@@ -106,8 +108,8 @@ final class Tournament {
     private boolean ended;
 
     /**
-     * Whether another run has a newer version of this key. Every run but the winner has lost a match
-     * to a key no higher than its own, so no older version of the winner's key is missed.
+     * Whether another run has a newer version of this key. Every run but the winner has lost a
+     * match to a key no higher than its own, so no older version of the winner's key is missed.
      */
     private boolean hidden;
 

@@ -1,6 +1,5 @@
 package io.anabranch.store.tree;
 
-import io.anabranch.store.sst.MergeScan;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Keys;
@@ -9,6 +8,7 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.sst.MergeScan;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.anabranch.store.tree;
 
-import io.anabranch.store.rocks.Chunk;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
@@ -89,7 +89,9 @@ public record Tally(long count, long digest) {
         int length = chunk.start(entry + 1) - split;
         // An index's values are short and nearly all the same, so one hash serves many.
         long word =
-            length < Long.BYTES ? (chunk.word(split) & ~(-1L >>> Byte.SIZE * length)) | length : 0;
+            length < Long.BYTES
+                ? (chunk.word(split) & ~(-1L >>> (Byte.SIZE * length))) | length
+                : 0;
         if (word == 0 || word != lastWord) {
           valueHash = hash(data, split, length);
           lastWord = word;

@@ -1,20 +1,12 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.store.rocks.Chunk;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.ChecksumType;
-import org.rocksdb.CompressionType;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.IndexType;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
+import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Compactions;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Rocks;
@@ -46,7 +38,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.ChecksumType;
+import org.rocksdb.CompressionType;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.Options;
 import org.rocksdb.PerfLevel;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 
 /** Holds the reader and the writer of tables to RocksDB's own. */
 class TablesTest {
