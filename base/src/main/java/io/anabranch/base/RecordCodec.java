@@ -2,10 +2,12 @@ package io.anabranch.base;
 
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
+import com.google.common.collect.MapMaker;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,13 +26,20 @@ final class RecordCodec implements Codec {
     }
   }
 
+  /** A record's bytes, and how many levels of nesting they hold. */
+  private record Encoding(Bytes bytes, int levels) {}
+
   private final Class<?> type;
+  private final @Nullable Map<Object, Encoding> encodings;
   private final MethodHandle constructor;
   // Resolved on first use, because a record may contain itself.
   private final Supplier<Field[]> fields = Suppliers.memoize(this::resolveFields);
 
   RecordCodec(Class<?> type) {
     this.type = type;
+    // Weak keys are compared by identity.
+    encodings =
+        type.isAnnotationPresent(EncodedOnce.class) ? new MapMaker().weakKeys().makeMap() : null;
     Class<?>[] parameters =
         Stream.of(type.getRecordComponents())
             .map(RecordComponent::getType)
@@ -49,6 +58,22 @@ final class RecordCodec implements Codec {
   @Override
   public void write(WireOutput out, @Nullable Object value) {
     Object record = Objects.requireNonNull(value);
+    if (encodings == null) {
+      writeFields(out, record);
+      return;
+    }
+    Encoding known = encodings.get(record);
+    if (known == null) {
+      var alone = new WireOutput();
+      writeFields(alone, record);
+      known = new Encoding(Bytes.wrap(alone.toArray()), alone.deepest());
+      encodings.put(record, known);
+    }
+    out.descend(known.levels());
+    out.raw(known.bytes().array());
+  }
+
+  private void writeFields(WireOutput out, Object record) {
     Field[] all = fields.get();
     int count = all.length;
     while (count > 0 && all[count - 1].nullable && all[count - 1].of(record) == null) {

@@ -18,8 +18,31 @@ final class WireOutput {
   private int size;
   private int depth;
 
+  /** The deepest nesting so far, which the buffers that were made by {@link #nested} share. */
+  private final int[] deepest;
+
+  WireOutput() {
+    this(0, new int[1]);
+  }
+
+  private WireOutput(int depth, int[] deepest) {
+    this.depth = depth;
+    this.deepest = deepest;
+  }
+
+  int deepest() {
+    return deepest[0];
+  }
+
   void enter() {
-    if (++depth > Codec.MAX_DEPTH) {
+    descend(1);
+    depth++;
+  }
+
+  /** Checks that so many more levels of nesting could be decoded. */
+  void descend(int levels) {
+    deepest[0] = Math.max(deepest[0], depth + levels);
+    if (depth + levels > Codec.MAX_DEPTH) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
           "expression is nested more than " + Codec.MAX_DEPTH + " levels deep");
@@ -32,9 +55,7 @@ final class WireOutput {
 
   /** Returns an empty buffer that counts nesting from here. */
   WireOutput nested() {
-    var nested = new WireOutput();
-    nested.depth = depth;
-    return nested;
+    return new WireOutput(depth, deepest);
   }
 
   void unsigned(long value) {

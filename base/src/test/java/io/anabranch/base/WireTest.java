@@ -149,6 +149,28 @@ class WireTest {
     assertThat(Wire.encode(Tree.class, Wire.decode(Tree.class, deepest))).isEqualTo(deepest);
   }
 
+  @EncodedOnce
+  private record Kept(Map<Integer, Tree> trees) {}
+
+  private record Plain(Map<Integer, Tree> trees) {}
+
+  private record Holder(Kept kept) {}
+
+  @Test
+  void keptBytesAreTheSameAndStillCountTowardsTheNestingLimit() {
+    Tree deep =
+        Stream.<Tree>iterate(new Leaf(0), tree -> new Fork(tree, null))
+            .skip(Codec.MAX_DEPTH - 2)
+            .findFirst()
+            .orElseThrow();
+    var kept = new Kept(Map.of(1, deep, 2, new Leaf(7)));
+    Bytes expected = Wire.encode(Plain.class, new Plain(kept.trees()));
+    assertThat(Wire.encode(Kept.class, kept)).isEqualTo(expected);
+    assertThat(Wire.encode(Kept.class, kept)).isEqualTo(expected);
+    assertThatThrownBy(() -> Wire.encode(Holder.class, new Holder(kept)))
+        .isInstanceOf(SqlException.class);
+  }
+
   @Test
   void damagedBytesGiveOnlyWireExceptions() {
     byte[] good = Wire.encode(Everything.class, sample(List.of(1, 2))).array();

@@ -13,8 +13,10 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Scratches;
+import io.anabranch.store.tree.Shape;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -70,7 +72,8 @@ final class Sweeper {
   /** What was in use at one moment. Whatever was not can never be used again. */
   private record Census(
       Set<Long> families,
-      Set<Space> used,
+      Shape shape,
+      Set<Space> alsoUsed,
       long nextSlot,
       ChangeLog log,
       Set<String> folders,
@@ -94,7 +97,7 @@ final class Sweeper {
     wanted = false;
     // Families first: one that settles after this line is left for the next sweep.
     Set<Long> families = rocks.families().settled();
-    Set<Space> used = ledger.shape().usedSpaces();
+    Set<Space> used = new HashSet<>();
     ledger.staging().trees().values().forEach(spaces -> used.addAll(spaces.all()));
     try (View view = rocks.view()) {
       used.addAll(Scratches.spaces(view));
@@ -102,6 +105,7 @@ final class Sweeper {
     Census census =
         new Census(
             families,
+            ledger.shape(),
             used,
             ledger.header().nextSlot(),
             ledger.header().log(),
@@ -164,9 +168,11 @@ final class Sweeper {
 
   private void deleteUnused(Census census) {
     Garbage garbage = new Garbage(rocks);
+    Set<Space> used = census.shape().usedSpaces();
+    used.addAll(census.alsoUsed());
     census.families().stream()
         .filter(family -> family != Space.LOG_FAMILY)
-        .forEach(family -> sweepFamily(census, family, garbage));
+        .forEach(family -> sweepFamily(census, used, family, garbage));
     if (census.log().isEmpty()) {
       // No later flush may come to take its last files.
       garbage.add(Space.LOG, census.log().trimmed());
@@ -174,9 +180,9 @@ final class Sweeper {
     garbage.delete();
   }
 
-  private void sweepFamily(Census census, long family, Garbage garbage) {
+  private void sweepFamily(Census census, Set<Space> spaces, long family, Garbage garbage) {
     TreeSet<Long> used =
-        census.used().stream()
+        spaces.stream()
             .filter(space -> space.family() == family)
             .map(Space::slot)
             .collect(Collectors.toCollection(TreeSet::new));

@@ -1,5 +1,7 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogTail;
@@ -9,9 +11,15 @@ import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A production shard's replicated state, in memory and in the store's meta keys. It belongs to the
@@ -23,17 +31,42 @@ final class ProductionData {
     static final State NONE = new State(ProductionTables.NONE, 1);
   }
 
+  /** What an event makes of a state. It takes long with many tables, and any thread can do it. */
+  private record Transition(
+      State from, LogEvent event, State to, Bytes encoded, Forest forest, Set<TreeId> shadowTrees) {
+    static Transition of(State from, Forest present, LogEvent event) {
+      ForestDraft draft = new ForestDraft(present, from.nextId());
+      ProductionTables tables = from.tables().after(event, draft);
+      State to = new State(tables, draft.nextId());
+      return new Transition(
+          from,
+          event,
+          to,
+          Wire.encode(State.class, to),
+          draft.forest(tables.trees(), Map.of()),
+          Collections.unmodifiableSet(tables.shadowTrees()));
+    }
+
+    /** This is quick for the very objects that were prepared, which is what a leader applies. */
+    boolean follows(State state, LogEvent applied) {
+      return from.equals(state) && event.equals(applied);
+    }
+  }
+
   static final MetaKey<State> STATE = MetaKey.named("production", State.class);
   static final MetaKey<LogTail> TAIL = MetaKey.named("tail", LogTail.class);
   static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
 
   private final Store store;
+  private final AtomicReference<@Nullable Transition> prepared = new AtomicReference<>();
   private State state;
+  private Set<TreeId> shadowTrees;
   private LogTail tail;
 
   ProductionData(Store store) {
     this.store = store;
     state = STATE.read(store).orElse(State.NONE);
+    shadowTrees = Collections.unmodifiableSet(state.tables().shadowTrees());
     tail = TAIL.read(store).orElse(LogTail.START);
   }
 
@@ -43,6 +76,17 @@ final class ProductionData {
 
   ProductionTables tables() {
     return state.tables();
+  }
+
+  Set<TreeId> shadowTrees() {
+    return shadowTrees;
+  }
+
+  /** Returns work for another thread, after which the event is quick to record if it comes next. */
+  Runnable prepare(LogEvent event) {
+    State from = state;
+    Forest present = store.forest();
+    return () -> prepared.set(Transition.of(from, present, event));
   }
 
   long position() {
@@ -67,13 +111,18 @@ final class ProductionData {
     if (event instanceof LogEvent.Swapped) {
       HISTORY.at(tables().version()).write(batch, tables().pending().change());
     }
-    ForestDraft draft = new ForestDraft(store.forest(), state.nextId());
-    state = new State(tables().after(event, draft), draft.nextId());
-    STATE.write(batch, state);
+    Transition ready = prepared.getAndSet(null);
+    Transition next =
+        ready != null && ready.follows(state, event)
+            ? ready
+            : Transition.of(state, store.forest(), event);
+    state = next.to();
+    shadowTrees = next.shadowTrees();
+    batch.putMeta(STATE.key(), next.encoded());
     if (!(event instanceof LogEvent.Marker
         || event instanceof LogEvent.LargeBegun
         || event instanceof LogEvent.LargeEnded)) {
-      batch.reshape(draft.forest(tables().trees(), Map.of()));
+      batch.reshape(next.forest());
     }
   }
 }

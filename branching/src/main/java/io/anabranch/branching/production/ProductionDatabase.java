@@ -24,7 +24,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Production on one shard, as transactions see it. */
-record ProductionDatabase(ProductionTables tables) implements Database {
+record ProductionDatabase(ProductionTables tables, Set<TreeId> switchTrees) implements Database {
   /** A shadow's unique index may hold duplicates, so each write searches it for two values. */
   private static final int SEARCH_COST = 10;
 
@@ -68,11 +68,6 @@ record ProductionDatabase(ProductionTables tables) implements Database {
   @Override
   public boolean switchPlanned() {
     return true;
-  }
-
-  @Override
-  public Set<TreeId> switchTrees() {
-    return tables.shadowTrees();
   }
 
   @Override

@@ -62,7 +62,7 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public @Nullable Database database(DatabaseId id) {
-    return id.equals(DatabaseId.PRODUCTION) ? new ProductionDatabase(data().tables()) : null;
+    return id.equals(DatabaseId.PRODUCTION) ? new ProductionDatabase(data().tables(), data().shadowTrees()) : null;
   }
 
   @Override
@@ -106,6 +106,13 @@ public final class ProductionRole implements ShardRole {
   @Override
   public BuildQuorum switchQuorum() {
     return BuildQuorum.MAJORITY;
+  }
+
+  @Override
+  public Runnable prepareSwitch(SwitchPlan plan) {
+    return plan.fromVersion() == data().tables().version()
+        ? data().prepare(new LogEvent.BuildStarted(plan.change()))
+        : () -> {};
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
@@ -25,7 +26,12 @@ import java.util.function.BiFunction;
  *
  * @param values for each field of {@code to}, an expression over the fields of {@code from}
  */
+@EncodedOnce
 public record RowMapping(Layout from, Layout to, List<Expr> values) {
+  public RowMapping {
+    values = List.copyOf(values);
+  }
+
   /** Substitution can double an expression with each edit, so its size and depth are bounded. */
   private static final int MAX_NODES = 10_000;
 

@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import io.anabranch.base.EncodedOnce;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineages the steps behind each table's change, where they are known
  */
+@EncodedOnce
 public record SchemaChange(
     List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
 
   public SchemaChange {
-    lineages = lineages == null || lineages.isEmpty() ? null : lineages;
+    tables = List.copyOf(tables);
+    lineages = lineages == null || lineages.isEmpty() ? null : Map.copyOf(lineages);
   }
 
   public SchemaChange(List<TableChange> tables) {

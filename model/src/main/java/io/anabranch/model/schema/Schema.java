@@ -1,13 +1,19 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
 import java.util.Optional;
 
 /** The tables of one database. The version rises by one with each schema switch. */
+@EncodedOnce
 public record Schema(long version, List<Table> tables) {
   public static final Schema EMPTY = new Schema(0, List.of());
+
+  public Schema {
+    tables = List.copyOf(tables);
+  }
 
   public Optional<Table> findTable(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst();

@@ -1,11 +1,13 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
 import java.util.Optional;
 
 /** A table's definition. */
+@EncodedOnce
 public record Table(
     TableId id,
     String name,
@@ -14,6 +16,12 @@ public record Table(
     ColumnId shardKey,
     List<Index> indexes,
     List<Check> checks) {
+  public Table {
+    columns = List.copyOf(columns);
+    indexes = List.copyOf(indexes);
+    checks = List.copyOf(checks);
+  }
+
   /** The columns that identify a row. They include the shard key. */
   public record PrimaryKey(IndexId id, String name, List<ColumnId> columns) {}
 

@@ -64,6 +64,14 @@ public interface ShardRole extends AutoCloseable {
     return 0;
   }
 
+  /**
+   * Returns work for another thread, which shortens this replica's {@link #beginSwitch} if nothing
+   * changes in between. It has no other effect.
+   */
+  default Runnable prepareSwitch(SwitchPlan plan) {
+    return () -> {};
+  }
+
   void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);
 
   void cancelSwitch(Batch batch, DatabaseId id, long epochMillis);

@@ -2,8 +2,10 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
+import io.anabranch.base.Wire;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
@@ -30,6 +32,11 @@ public final class Switches {
   /** Raft gives a handover up before this. */
   private static final Duration HANDOVER_TIME = Duration.ofMillis(300);
 
+  /** A look visits every tree, so the next waits this many times as long as the last one took. */
+  private static final int LOOK_SPACING = 10;
+
+  private static final Duration LONGEST_LOOK = Duration.ofMillis(10);
+
   private record Watcher(DatabaseId database, long switchId, CompletableFuture<Void> woken) {}
 
   private final Term term;
@@ -42,6 +49,7 @@ public final class Switches {
   private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
   private int handovers;
   private boolean lookDue;
+  private long lookNanos;
 
   public Switches(
       Term term,
@@ -59,7 +67,22 @@ public final class Switches {
     this.readiness = new Readiness(term, survey, this::changed);
   }
 
+  /** The work that grows with the number of tables is done off the loop first, as far as it can. */
   public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
+    term.database(request.database());
+    Runnable preparation = term.shard().role().prepareSwitch(request.plan());
+    return term.onLoop(
+            term.shard()
+                .scheduler()
+                .offload(() -> {
+                  preparation.run();
+                  // The plan keeps its bytes, for the log's entry and for the switch's record.
+                  return Wire.encode(SwitchPlan.class, request.plan());
+                }))
+        .thenCompose(_ -> beginPrepared(request));
+  }
+
+  private CompletableFuture<Progress> beginPrepared(SwitchRequests.Begin request) {
     DatabaseId id = request.database();
     term.database(id);
     SwitchRecord record = term.state().switchOf(id);
@@ -69,7 +92,7 @@ public final class Switches {
     Attempt earlier = gates.attempt(id);
     if (earlier != null) {
       earlier.object();
-      return earlier.over().thenCompose(_ -> term.settled()).thenCompose(_ -> begin(request));
+      return earlier.over().thenCompose(_ -> term.settled()).thenCompose(_ -> beginPrepared(request));
     }
     if (record.active()) {
       term.propose(new ShardCommand.Cancel(id, record.switchId(), term.epochMillis()));
@@ -247,21 +270,23 @@ public final class Switches {
         });
   }
 
-  /** Looks again at builds, and at those who watch them, once for any number of calls in a task. */
+  /** Looks again at builds, and at those who watch them, once for many calls. */
   public void changed() {
     if (!lookDue && !watchers.isEmpty()) {
       lookDue = true;
-      term.later(this::wakeWatchers);
+      term.schedule(Duration.ofNanos(lookNanos * LOOK_SPACING), this::wakeWatchers);
     }
   }
 
   private void wakeWatchers() {
     lookDue = false;
+    long start = term.nanos();
     for (Watcher watcher : List.copyOf(watchers)) {
       if (!underWay(watcher)) {
         watcher.woken().complete(null);
       }
     }
+    lookNanos = Math.min(term.nanos() - start, LONGEST_LOOK.toNanos());
   }
 
   /** Frees what is held in memory for a database's switch. */
