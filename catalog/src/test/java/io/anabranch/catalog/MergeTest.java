@@ -116,6 +116,18 @@ class MergeTest extends CatalogFixture {
   }
 
   @Test
+  void statusNamesTheSlowestShardOnlyWhileItIsAwaited() {
+    catalog.approved("b", "ALTER TABLE t ADD a int");
+    catalog.production.building = true;
+    admin.applyMerge("b", false);
+    catalog.await(() -> admin.mergeStatus("b").slowestShard() != null);
+    assertThat(admin.mergeStatus("b").slowestShard())
+        .isEqualTo(new MergeStatus.SlowestShard(1, 0.25, "a replica"));
+    catalog.production.building = false;
+    assertThat(catalog.settle("b").slowestShard()).isNull();
+  }
+
+  @Test
   void aRequestEstimatesItsCostAndIsRefusedWithoutRoom() {
     catalog.approved("b", "ALTER TABLE t ALTER v TYPE int USING length(v)");
     assertThat(admin.mergeStatus("b").estimate().rebuiltTables())

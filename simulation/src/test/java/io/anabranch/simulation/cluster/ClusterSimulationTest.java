@@ -40,6 +40,8 @@ class ClusterSimulationTest {
         "paused branch",
         "merge after an aborted swap",
         "cancelled merge",
+        "slow build",
+        "swap without a replica",
         "handover of production",
         "fault at switch",
         "fault at commit",

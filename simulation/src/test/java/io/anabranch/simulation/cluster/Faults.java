@@ -29,12 +29,14 @@ final class Faults {
   private final List<Machine> targets;
   private final Map<String, Integer> strikesLeft = new HashMap<>();
   private final Set<NodeKind> lostADisk = EnumSet.noneOf(NodeKind.class);
+  private final SlowBuilds slowBuilds;
   private boolean over;
 
   Faults(World world, Cluster cluster, Exposure exposure) {
     this.exposure = exposure;
     this.world = world;
     this.cluster = cluster;
+    slowBuilds = new SlowBuilds(world);
     targets =
         cluster.machines().stream()
             .filter(machine -> exposure == Exposure.ALL || !servesProduction(machine))
@@ -95,6 +97,9 @@ final class Faults {
 
   /** Each run picks a few steps, and strikes at some of the times that they are reached. */
   private void atStep(Machine machine, String step) {
+    if (!over) {
+      slowBuilds.atStep(machine, step);
+    }
     if (machine.kind == NodeKind.CATALOG && world.chance(0.5)) {
       // Shards then take the next step at different times, with clients' writes in between.
       NodeId late =
