@@ -5,8 +5,13 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.state.Trees;
+import io.anabranch.store.TreeId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * Counts the builds and copies that clients wait for and that this replica lacks, so that the lead
@@ -16,16 +21,21 @@ final class UnfinishedWork {
   /** Counting looks at every tree of a switch, so it is not done for each change. */
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
+  /** A leader judges its pace over so many counts. By then its followers have heard of the work. */
+  private static final int WINDOW_COUNTS = 20;
+
   /**
-   * A leader owns up to its work only after so many counts. A short build is not worth a handover,
-   * and by then the followers have heard of the work too.
+   * A leader that will finish within so many windows says that it has no work. A new leader is
+   * slower for some seconds, which a short wait is not worth (journal/fastest-replicas.md).
    */
-  private static final int LEADER_GRACE = 10;
+  private static final int WINDOWS_WORTH_WAITING = 2;
 
   private final Replica replica;
   private volatile int count;
   private boolean due;
-  private int busyCounts;
+  private long counts;
+  private double doneBefore;
+  private boolean farFromDone;
 
   UnfinishedWork(Replica replica) {
     this.replica = replica;
@@ -46,12 +56,20 @@ final class UnfinishedWork {
 
   private void recount() {
     due = false;
-    int pieces = replica.role().unfinishedWork();
-    for (var entry : replica.state().switches().all().entrySet()) {
-      pieces += entry.getValue().active() && lacksShadows(entry.getKey()) ? 1 : 0;
+    List<Set<TreeId>> lacking = lackingShadows();
+    int forRole = replica.role().unfinishedWork();
+    int pieces = lacking.size() + forRole;
+    if (pieces == 0) {
+      counts = 0;
+      doneBefore = 0;
+      farFromDone = false;
+    } else if (++counts % WINDOW_COUNTS == 0) {
+      double done =
+          TreeProgress.of(replica.store(), lacking.stream().flatMap(Set::stream).toList()).done();
+      farFromDone = forRole > 0 || (done - doneBefore) * WINDOWS_WORTH_WAITING <= 1 - done;
+      doneBefore = done;
     }
-    busyCounts = pieces == 0 ? 0 : Math.min(busyCounts + 1, LEADER_GRACE);
-    count = replica.leader() != null && busyCounts < LEADER_GRACE ? 0 : pieces;
+    count = replica.leader() == null || farFromDone ? pieces : 0;
     replica.store().prioritizeBuilds(isAwaited() ? Priority.AWAITED : Priority.BEHIND);
     if (pieces > 0 || replica.stalled()) {
       changed();
@@ -68,8 +86,13 @@ final class UnfinishedWork {
         || (replica.role().switchQuorum() == BuildQuorum.MAJORITY && !replica.stalled());
   }
 
-  private boolean lacksShadows(DatabaseId id) {
-    Database database = replica.role().database(id);
-    return database != null && !Trees.ready(replica.store(), database.switchTrees());
+  private List<Set<TreeId>> lackingShadows() {
+    return replica.state().switches().all().entrySet().stream()
+        .filter(entry -> entry.getValue().active())
+        .map(entry -> replica.role().database(entry.getKey()))
+        .filter(Objects::nonNull)
+        .map(Database::switchTrees)
+        .filter(trees -> !Trees.ready(replica.store(), trees))
+        .toList();
   }
 }

@@ -26,7 +26,7 @@ final class SlowBuilds {
         && step.equals("build.loaded")
         && slow.computeIfAbsent(machine, _ -> world.chance(0.35))) {
       world.count("slow build");
-      machine.process().sleep(world.between(Duration.ofSeconds(1), Duration.ofSeconds(5)));
+      machine.process().sleep(world.between(Duration.ofSeconds(1), Duration.ofSeconds(7)));
     }
   }
 }
