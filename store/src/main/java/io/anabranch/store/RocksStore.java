@@ -23,6 +23,7 @@ import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Reading;
 import io.anabranch.store.tree.Tree;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,11 +39,14 @@ final class RocksStore implements Store, Ledger.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
   private static final long BYTES_WORTH_REHEARSING = 32 << 20;
   private static final long LOG_BYTES_WORTH_FREEING = 64 << 20;
+  private static final Duration BETWEEN_STARTS = Duration.ofMillis(10);
+  private static final Duration AFTER_FAILED_STARTS = Duration.ofSeconds(1);
 
   private final Storage storage;
   private final Path folder;
   private final Path donors;
   private final Loop shardLoop;
+  private final Loop loop;
   private final Rocks rocks;
   private final Ledger ledger;
   private final Builder builder;
@@ -55,10 +59,11 @@ final class RocksStore implements Store, Ledger.Listener {
   private volatile long freedLogBytes;
   private long sweptLogBytes;
   private long spilledBytes;
+  private boolean startsDue;
   private volatile @Nullable Rehearsal rehearsal;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
-    Loop loop = new StoreLoop(shardLoop, rocks);
+    loop = new StoreLoop(shardLoop, rocks);
     this.storage = storage;
     this.rocks = rocks;
     this.shardLoop = shardLoop;
@@ -166,9 +171,29 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public void reshaped(boolean leftGarbage) {
     builder.reconcile();
+    startDeferredBuildsAfter(BETWEEN_STARTS);
     if (leftGarbage) {
       sweeper.request();
     }
+  }
+
+  private void startDeferredBuildsAfter(Duration delay) {
+    if (!startsDue && ledger.hasDeferredBuilds()) {
+      startsDue = true;
+      loop.schedule(delay, this::startDeferredBuilds);
+    }
+  }
+
+  private void startDeferredBuilds() {
+    Duration delay = BETWEEN_STARTS;
+    try {
+      ledger.startDeferredBuilds();
+    } catch (StoreException e) {
+      LOG.warn("Could not start builds in {}", folder, e);
+      delay = AFTER_FAILED_STARTS;
+    }
+    startsDue = false;
+    startDeferredBuildsAfter(delay);
   }
 
   @Override

@@ -110,9 +110,14 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public Runnable prepareSwitch(SwitchPlan plan) {
-    return plan.fromVersion() == data().tables().version()
-        ? data().prepare(new LogEvent.BuildStarted(plan.change()))
-        : () -> {};
+    if (plan.fromVersion() != data().tables().version()) {
+      return () -> {};
+    }
+    return data()
+        .prepare(
+            data().tables().shadow() == null
+                ? new LogEvent.BuildStarted(plan.change())
+                : new LogEvent.Swapped());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import com.google.common.collect.MapMaker;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.SchemaChange;
@@ -28,10 +29,18 @@ import org.jspecify.annotations.Nullable;
  * statement, run after the swap, would not leave the row that it leaves if run before the swap and
  * translated. In doubt a table counts as rewritten, which costs an open transaction a retry.
  */
-final class Rewrites {
+public final class Rewrites {
+  /** Weak keys are compared by identity, and go when the change does. */
+  private static final Map<SchemaChange, Set<TableId>> KNOWN = new MapMaker().weakKeys().makeMap();
+
   private Rewrites() {}
 
-  static Set<TableId> in(SchemaChange change) {
+  /** Remembers its answer, so that another thread can work it out before the swap needs it. */
+  public static Set<TableId> in(SchemaChange change) {
+    return KNOWN.computeIfAbsent(change, Rewrites::find);
+  }
+
+  private static Set<TableId> find(SchemaChange change) {
     var formerOwners = new HashMap<String, TableId>();
     var tables = new ArrayList<Table>();
     var rewritten = new HashSet<TableId>();
@@ -51,7 +60,7 @@ final class Rewrites {
     tables.stream()
         .filter(table -> !formerOwners.getOrDefault(table.name(), table.id()).equals(table.id()))
         .forEach(table -> rewritten.add(table.id()));
-    return rewritten;
+    return Set.copyOf(rewritten);
   }
 
   private static boolean keepsMeaning(TableChange.Altered altered) {

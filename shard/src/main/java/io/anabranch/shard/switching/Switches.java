@@ -12,6 +12,7 @@ import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.state.Rewrites;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.Term;
@@ -67,19 +68,25 @@ public final class Switches {
     this.readiness = new Readiness(term, survey, this::changed);
   }
 
-  /** The work that grows with the number of tables is done off the loop first, as far as it can. */
   public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
     term.database(request.database());
-    Runnable preparation = term.shard().role().prepareSwitch(request.plan());
+    return prepare(request.plan()).thenCompose(_ -> beginPrepared(request));
+  }
+
+  /**
+   * Does off the loop what it can of the next step's work, which grows with the number of tables.
+   * The results are remembered with the plan, or by the role.
+   */
+  private CompletableFuture<?> prepare(SwitchPlan plan) {
+    Runnable preparation = term.shard().role().prepareSwitch(plan);
     return term.onLoop(
-            term.shard()
-                .scheduler()
-                .offload(() -> {
-                  preparation.run();
-                  // The plan keeps its bytes, for the log's entry and for the switch's record.
-                  return Wire.encode(SwitchPlan.class, request.plan());
-                }))
-        .thenCompose(_ -> beginPrepared(request));
+        term.shard()
+            .scheduler()
+            .offload(() -> {
+              Wire.encode(SwitchPlan.class, plan);
+              preparation.run();
+              return Rewrites.in(plan.change());
+            }));
   }
 
   private CompletableFuture<Progress> beginPrepared(SwitchRequests.Begin request) {
@@ -139,6 +146,13 @@ public final class Switches {
   }
 
   public CompletableFuture<Progress> arm(SwitchRequests.Arm request) {
+    SwitchPlan plan = term.state().switchOf(request.database()).plan();
+    return plan == null
+        ? armPrepared(request)
+        : prepare(plan).thenCompose(_ -> armPrepared(request));
+  }
+
+  private CompletableFuture<Progress> armPrepared(SwitchRequests.Arm request) {
     DatabaseId id = request.database();
     CompletableFuture<Void> obstacle = arming.get(id);
     if (obstacle == null && id.equals(DatabaseId.PRODUCTION)) {
@@ -146,7 +160,7 @@ public final class Switches {
       obstacle = cuts.hold();
     }
     if (obstacle != null) {
-      return obstacle.thenCompose(_ -> arm(request));
+      return obstacle.thenCompose(_ -> armPrepared(request));
     }
     Attempt other = gates.attempt(id);
     if (other != null && !other.is(request.switchId(), request.attempt())) {
@@ -302,7 +316,7 @@ public final class Switches {
       return vote(request);
     }
     other.object();
-    return other.over().thenCompose(_ -> term.settled()).thenCompose(_ -> arm(request));
+    return other.over().thenCompose(_ -> term.settled()).thenCompose(_ -> armPrepared(request));
   }
 
   /** Says ARMED only of the attempt that was asked for. */

@@ -47,6 +47,7 @@ public final class Ledger {
   private final Staging staging;
   private final Listener listener;
   private final Set<TreeId> heldBack = new HashSet<>();
+  private final Set<TreeId> deferred = new LinkedHashSet<>();
   private final Set<Long> changedBuilds = new LinkedHashSet<>();
   private volatile Header header;
   private volatile Shape shape;
@@ -197,6 +198,18 @@ public final class Ledger {
     edit(ShapeEditor::reviewAll);
   }
 
+  /** Returns whether a step found more builds to start than one step may. */
+  public boolean hasDeferredBuilds() {
+    return !deferred.isEmpty();
+  }
+
+  /** Starts some of the deferred builds. */
+  public void startDeferredBuilds() {
+    List<TreeId> next = deferred.stream().limit(ShapeEditor.MOST_STARTS).toList();
+    edit(editor -> editor.review(next));
+    next.forEach(deferred::remove);
+  }
+
   private void edit(Consumer<ShapeEditor> edit) {
     Step step = begin();
     step.edit = edit;
@@ -311,6 +324,7 @@ public final class Ledger {
       staging.forget(editor.adopted());
       shape = next;
       followers = new Followers(next);
+      deferred.addAll(editor.deferred());
       changedBuilds.addAll(draft.changedBuilds());
       // An imported family may hold trees that were not staged.
       listener.reshaped(!released.isEmpty() || !editor.adopted().isEmpty());

@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out the next shape. It reads tallies and takes slot numbers, but moves no rows. */
 final class ShapeEditor {
+  /** Starting a build writes records, and a step holds up the loop, so the rest start later. */
+  static final int MOST_STARTS = 64;
+
   private final Writer writer;
   private final Shape old;
   private final ShapeDraft draft;
   private final Set<TreeId> adopted = new HashSet<>();
+  private final List<TreeId> deferred = new ArrayList<>();
 
   /** The trees whose builds may be able to start after this edit. */
   private final Set<TreeId> candidates = new LinkedHashSet<>();
@@ -80,6 +84,16 @@ final class ShapeEditor {
             candidates.add(id);
           }
         });
+  }
+
+  /** Makes {@link #finish} look at these trees, if they are still wanted. */
+  void review(Collection<TreeId> trees) {
+    trees.stream().filter(draft.trees()::containsKey).forEach(candidates::add);
+  }
+
+  /** Returns the trees whose builds could have started, and were left for a later step. */
+  List<TreeId> deferred() {
+    return deferred;
   }
 
   /** Returns the staged trees that the reshape named. */
@@ -219,7 +233,10 @@ final class ShapeEditor {
             .forEach(members::add);
       }
     }
-    passes.values().forEach(this::start);
+    passes.values().stream().limit(MOST_STARTS).forEach(this::start);
+    passes.values().stream()
+        .skip(MOST_STARTS)
+        .forEach(members -> members.forEach(member -> deferred.add(member.id())));
     return draft;
   }
 
