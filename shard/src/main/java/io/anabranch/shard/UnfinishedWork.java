@@ -1,7 +1,6 @@
 package io.anabranch.shard;
 
 import io.anabranch.base.budget.Priority;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;

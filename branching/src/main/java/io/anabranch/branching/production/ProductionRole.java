@@ -62,7 +62,9 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public @Nullable Database database(DatabaseId id) {
-    return id.equals(DatabaseId.PRODUCTION) ? new ProductionDatabase(data().tables(), data().shadowTrees()) : null;
+    return id.equals(DatabaseId.PRODUCTION)
+        ? new ProductionDatabase(data().tables(), data().shadowTrees())
+        : null;
   }
 
   @Override

@@ -65,8 +65,8 @@ public interface ShardRole extends AutoCloseable {
   }
 
   /**
-   * Returns work for another thread, which shortens this replica's next step of the switch, {@link #beginSwitch} or
-   * {@link #swap}, if nothing changes in between. It has no other effect.
+   * Returns work for another thread, which shortens this replica's next step of the switch, {@link
+   * #beginSwitch} or {@link #swap}, if nothing changes in between. It has no other effect.
    */
   default Runnable prepareSwitch(SwitchPlan plan) {
     return () -> {};

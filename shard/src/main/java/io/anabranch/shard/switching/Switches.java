@@ -99,7 +99,10 @@ public final class Switches {
     Attempt earlier = gates.attempt(id);
     if (earlier != null) {
       earlier.object();
-      return earlier.over().thenCompose(_ -> term.settled()).thenCompose(_ -> beginPrepared(request));
+      return earlier
+          .over()
+          .thenCompose(_ -> term.settled())
+          .thenCompose(_ -> beginPrepared(request));
     }
     if (record.active()) {
       term.propose(new ShardCommand.Cancel(id, record.switchId(), term.epochMillis()));

@@ -2,6 +2,8 @@ package io.anabranch.store.rocks;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.rocksdb.*;
 import org.rocksdb.ChecksumType;
@@ -43,7 +45,7 @@ public final class Tuning implements AutoCloseable {
     BlockBasedTableConfig filtered =
         table(cache).setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
     treeFamily = family(filtered);
-    logFamily = family(table(cache)).setLevel0FileNumCompactionTrigger(1);
+    logFamily = family(neverRewritten(), table(cache)).setLevel0FileNumCompactionTrigger(1);
     idleFamily = family(filtered).setDisableAutoCompactions(true);
   }
 
@@ -60,8 +62,23 @@ public final class Tuning implements AutoCloseable {
         .setPinTopLevelIndexAndFilter(true);
   }
 
+  /**
+   * When a view closes, RocksDB rewrites each file that reached the last level unmerged, to zero
+   * its sequence numbers. For the change log that is all its bytes, for nothing.
+   */
+  private static ColumnFamilyOptions neverRewritten() {
+    var properties = new Properties();
+    properties.setProperty(
+        "bottommost_file_compaction_delay", Long.toString(TimeUnit.DAYS.toSeconds(3650)));
+    return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
+  }
+
   private ColumnFamilyOptions family(BlockBasedTableConfig table) {
-    return own(new ColumnFamilyOptions())
+    return family(new ColumnFamilyOptions(), table);
+  }
+
+  private ColumnFamilyOptions family(ColumnFamilyOptions base, BlockBasedTableConfig table) {
+    return own(base)
         .setTableFormatConfig(table)
         .setDisableAutoCompactions(repeatable)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
