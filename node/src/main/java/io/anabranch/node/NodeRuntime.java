@@ -1,10 +1,12 @@
 package io.anabranch.node;
 
+import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Secrets;
 import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
@@ -33,6 +35,16 @@ record NodeRuntime(
         .flatMap(List::stream)
         .distinct()
         .forEach(shardNode -> transport.keepConnected(shardNode, lane));
+  }
+
+  /**
+   * Tells this cluster's gateways that this node has started. If its machine lost power, they then
+   * replace their dead connections to it before a write needs one.
+   */
+  void keepConnectedToGateways() {
+    cluster
+        .nodes(config.cluster(), NodeRole.GATEWAY)
+        .forEach(gateway -> transport.keepConnected(new NodeId(gateway.id()), Lane.CONTROL));
   }
 
   String secret(String name) throws IOException {

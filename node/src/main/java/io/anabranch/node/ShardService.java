@@ -48,6 +48,7 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
       // A new leader would otherwise shake hands with every other leader at once, for seconds.
       node.keepConnectedToShards(Lane.FOREGROUND);
     }
+    node.keepConnectedToGateways();
     return new ShardService(servers, warmUp, storage, scheduler);
   }
 

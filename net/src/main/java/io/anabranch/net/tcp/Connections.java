@@ -21,10 +21,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 final class Connections {
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Without this, a healed partition would wait for TCP's ever longer retransmissions. */
-  static final Duration LONGEST_SILENCE = Duration.ofSeconds(5);
-
-  private static final Duration PING_INTERVAL = Duration.ofSeconds(1);
+  /** How often a caller pings an idle connection, which firewalls may forget after 4 minutes. */
+  static final Duration KEEP_ALIVE = Duration.ofMinutes(3);
 
   private Connections() {}
 
@@ -74,16 +72,19 @@ final class Connections {
    * Ends the handshake. The listener speaks last in it, so no encrypted byte is in flight.
    *
    * @param encrypt false when the bytes never leave the machine, where TLS has done its job
+   * @param idle how long the handler may read nothing before it is told
+   * @param watch sees the connection's bytes, so also the parts of a long frame
    */
-  static void establish(Channel channel, boolean encrypt) {
+  static void establish(Channel channel, boolean encrypt, Duration idle, ChannelHandler watch) {
     if (!encrypt) {
       channel.pipeline().remove(SslHandler.class);
     }
-    channel
-        .pipeline()
-        .addFirst(
-            new IdleStateHandler(
-                LONGEST_SILENCE.toMillis(), PING_INTERVAL.toMillis(), 0, TimeUnit.MILLISECONDS));
+    channel.pipeline().addFirst(new IdleStateHandler(idle.toSeconds(), 0, 0, TimeUnit.SECONDS), watch);
+  }
+
+  /** The listening end answers a ping, and the calling end does not. */
+  static void ping(Channel channel) {
+    channel.writeAndFlush(Frame.PING);
   }
 
   static boolean isLoopback(Channel channel) {

@@ -1,12 +1,12 @@
 package io.anabranch.net.tcp;
 
-import com.google.common.collect.Multiset;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 
 /**
@@ -14,7 +14,7 @@ import javax.net.ssl.SSLEngine;
  *
  * @param slowWork runs name look-ups and handshake cryptography, which would stall other
  *     connections
- * @param callers the nodes that have a connection open to this one
+ * @param onCaller hears of each node that opens a connection to this one
  */
 record Endpoint(
     Credentials credentials,
@@ -25,7 +25,7 @@ record Endpoint(
     EventLoopGroup promptThreads,
     EventLoopGroup bulkThreads,
     Executor slowWork,
-    Multiset<NodeId> callers) {
+    Callers callers, Consumer<NodeId> onCaller) {
   EventLoopGroup threads(Lane lane) {
     return lane == Lane.BULK ? bulkThreads : promptThreads;
   }

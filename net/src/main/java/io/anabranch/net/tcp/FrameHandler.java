@@ -2,11 +2,10 @@ package io.anabranch.net.tcp;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a connection alive, and closes it on an error or on silence. */
+/** One end of a connection, which remembers why it was closed. */
 abstract class FrameHandler extends SimpleChannelInboundHandler<Frame> {
   private @Nullable String closeReason;
 
@@ -26,14 +25,13 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<Frame> {
     context.close();
   }
 
+  /** Hears that nothing has been read for minutes. */
+  abstract void idle(ChannelHandlerContext context);
+
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent idle) {
-      if (idle.state() == IdleState.READER_IDLE) {
-        close(context, "silent for " + Connections.LONGEST_SILENCE.toSeconds() + " s");
-      } else {
-        context.writeAndFlush(Frame.PING);
-      }
+    if (event instanceof IdleStateEvent) {
+      idle(context);
     }
   }
 

@@ -6,6 +6,7 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.tls.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import java.time.Duration;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ final class Inbound extends FrameHandler {
   /** The listener decides on encryption, so that both ends agree even through a tunnel. */
   record Welcome(boolean encrypt) {}
 
+  private static final Duration LONGEST_IDLE = Connections.KEEP_ALIVE.multipliedBy(3);
   private static final String REPLACED = "this node has been replaced";
 
   private final Endpoint endpoint;
@@ -30,6 +32,8 @@ final class Inbound extends FrameHandler {
       admit(context, frame);
     } else if (endpoint.addresses().isReplaced(caller)) {
       close(context, REPLACED);
+    } else if (frame.kind() == Frame.Kind.PING) {
+      Connections.ping(context.channel());
     } else if (frame.kind() == Frame.Kind.MESSAGE) {
       endpoint.services().deliver(caller.peer(), frame.envelope());
     } else if (frame.kind() == Frame.Kind.REQUEST) {
@@ -51,7 +55,7 @@ final class Inbound extends FrameHandler {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (caller != null) {
-      endpoint.callers().remove(caller.peer().id());
+      endpoint.callers().remove(caller.peer().id(), context.channel());
     }
   }
 
@@ -63,9 +67,9 @@ final class Inbound extends FrameHandler {
 
   /** While reading is off, the caller's silence means nothing: writes fail if it is dead. */
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+  void idle(ChannelHandlerContext context) {
     if (context.channel().config().isAutoRead()) {
-      super.userEventTriggered(context, event);
+      close(context, "its caller is gone");
     }
   }
 
@@ -83,12 +87,12 @@ final class Inbound extends FrameHandler {
       refuse(context, REPLACED);
     } else {
       caller = identity;
-      endpoint.callers().add(identity.peer().id());
       endpoint
           .addresses()
           .learn(
               identity.peer().id(),
               new AddressBook.Entry(hello.host(), hello.port(), identity.generation()));
+      endpoint.onCaller().accept(identity.peer().id());
       if (hello.lane() == Lane.BULK) {
         channel
             .eventLoop()
@@ -99,21 +103,22 @@ final class Inbound extends FrameHandler {
                         endpoint
                             .threads(Lane.BULK)
                             .register(channel)
-                            .addListener(_ -> welcome(channel))));
+                            .addListener(_ -> welcome(channel, identity))));
       } else {
-        welcome(channel);
+        welcome(channel, identity);
       }
     }
   }
 
-  private void welcome(Channel channel) {
+  private void welcome(Channel channel, Identity identity) {
     boolean encrypt = endpoint.encryptLoopback() || !Connections.isLoopback(channel);
     channel
         .writeAndFlush(
             Frame.of(Frame.Kind.WELCOME, 0, Wire.encode(Welcome.class, new Welcome(encrypt))))
         .addListener(written -> {
-          if (written.isSuccess()) {
-            Connections.establish(channel, encrypt);
+          if (written.isSuccess() && channel.isActive()) {
+            Connections.establish(channel, encrypt, LONGEST_IDLE, new Receipts());
+            endpoint.callers().add(identity.peer().id(), channel);
           }
         });
   }

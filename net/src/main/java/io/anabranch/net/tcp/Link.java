@@ -97,6 +97,15 @@ final class Link {
     });
   }
 
+  /** Makes sure that a connection which seems open still is, by a ping that must be answered. */
+  void check() {
+    thread.execute(() -> {
+      if (channel != null) {
+        Connections.ping(channel);
+      }
+    });
+  }
+
   private void reconnect() {
     reconnectScheduled = false;
     if (channel == null && !connecting) {
@@ -234,7 +243,7 @@ final class Link {
     }
     if (item.call != null) {
       // A firewall may turn this node away from one that runs, but that one's own calls show it.
-      boolean down = turnedAway && !endpoint.callers().contains(to);
+      boolean down = turnedAway && !endpoint.callers().ping(to);
       item.call.fail(new CallException.NotDelivered("cannot reach " + to + ": " + reason, down));
     }
   }
@@ -254,6 +263,11 @@ final class Link {
       } else {
         super.userEventTriggered(context, event);
       }
+    }
+
+    @Override
+    void idle(ChannelHandlerContext context) {
+      Connections.ping(context.channel());
     }
 
     private void greet(ChannelHandlerContext context) {
@@ -283,7 +297,7 @@ final class Link {
       switch (frame.kind()) {
         case ANSWER, FAILURE -> answered(frame);
         case WELCOME ->
-            welcomed(context.channel(), Wire.decode(Inbound.Welcome.class, frame.body()));
+            welcomed(context, Wire.decode(Inbound.Welcome.class, frame.body()));
         case REFUSAL ->
             close(context, "refused: " + new String(frame.body().array(), StandardCharsets.UTF_8));
         case PING -> {}
@@ -291,8 +305,13 @@ final class Link {
       }
     }
 
-    private void welcomed(Channel open, Inbound.Welcome welcome) {
-      Connections.establish(open, welcome.encrypt());
+    private void welcomed(ChannelHandlerContext context, Inbound.Welcome welcome) {
+      Channel open = context.channel();
+      Connections.establish(
+          open,
+          welcome.encrypt(),
+          Connections.KEEP_ALIVE,
+          new SilenceWatch(() -> !sent.isEmpty(), reason -> close(context, reason)));
       channel = open;
       connecting = false;
       lastFailure = "";

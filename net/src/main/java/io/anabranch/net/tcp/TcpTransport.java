@@ -1,6 +1,5 @@
 package io.anabranch.net.tcp;
 
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
@@ -74,7 +73,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
                   task.run();
                   return Done.DONE;
                 }),
-            ConcurrentHashMultiset.create());
+            new Callers(), this::checkConnections);
   }
 
   public void listen(InetSocketAddress address) throws IOException {
@@ -136,6 +135,17 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
         .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))
         .toList()
         .forEach(stopped -> stopped.awaitUninterruptibly());
+  }
+
+  /** A node that connects may have restarted without closing its connections. */
+  private void checkConnections(NodeId node) {
+    endpoint.callers().ping(node);
+    for (Lane lane : Lane.values()) {
+      Link link = links.get(new Route(node, lane));
+      if (link != null) {
+        link.check();
+      }
+    }
   }
 
   private Link link(NodeId to, Lane lane) {

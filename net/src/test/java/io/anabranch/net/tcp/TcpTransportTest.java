@@ -269,9 +269,62 @@ class TcpTransportTest {
     awaitGreeting(second);
   }
 
+  @Test
+  void anIdleConnectionCarriesNothingAndStaysOpen() throws IOException {
+    echoServer();
+    try (Wiretap tap = tapServer()) {
+      var client = client();
+      call(client);
+      long before = tap.bytes.get();
+      scheduler.sleep(Duration.ofMillis(5500));
+      assertThat(tap.bytes).hasValue(before);
+      call(client);
+      assertThat(tap.connections).hasValue(1);
+    }
+  }
+
+  @Test
+  void aSlowCallLastsAsLongAsItsServerShowsLife() throws IOException {
+    server((_, _) -> new CompletableFuture<>());
+    try (Wiretap tap = tapServer()) {
+      var slow = client().call(SERVER, 0, SMALL, PATIENCE);
+      scheduler.sleep(Duration.ofMillis(5500));
+      assertThat(slow).isNotDone();
+      tap.cut();
+      assertThatThrownBy(() -> scheduler.await(slow))
+          .isInstanceOf(CallException.OutcomeUnknown.class)
+          .hasMessageContaining("silent");
+    }
+  }
+
+  @Test
+  void aDeadConnectionIsReplacedOnceItsNodeCalls() throws IOException {
+    var server = echoServer();
+    try (Wiretap tap = tapServer()) {
+      var client = client();
+      client.keepConnected(SERVER, Lane.FOREGROUND);
+      call(client);
+      tap.forgetConnections();
+      server.keepConnected(CLIENT, Lane.CONTROL);
+      until(() -> tap.connections.get() == 2);
+      assertThat(call(client)).isEqualTo(SMALL.bytes());
+    }
+  }
+
+  /** Has the nodes that start from now on reach the server by way of a tap. */
+  private Wiretap tapServer() throws IOException {
+    var tap = new Wiretap(addresses.get(SERVER).port());
+    addresses.put(SERVER, new AddressBook.Entry("127.0.0.1", tap.port(), 1));
+    return tap;
+  }
+
   private void awaitGreeting(TcpTransport server) {
+    until(() -> server.knownNodes().contains(CLIENT));
+  }
+
+  private void until(BooleanSupplier condition) {
     long start = scheduler.nanos();
-    while (!server.knownNodes().contains(CLIENT)) {
+    while (!condition.getAsBoolean()) {
       assertThat(Duration.ofNanos(scheduler.nanos() - start)).isLessThan(PATIENCE);
       scheduler.sleep(Duration.ofMillis(10));
     }
