@@ -74,7 +74,7 @@ final class Election {
       asked = asked.stream().filter(granted::contains).toList();
       ask(Round.CONFIRM);
     } else {
-      replica.lead();
+      replica.lead(invited);
     }
   }
 }

@@ -29,11 +29,12 @@ final class Handover {
   private boolean invited;
   private int ticksLeft;
 
-  Handover(Replica replica, Leadership leadership, List<Pipeline> pipelines) {
+  Handover(
+      Replica replica, Leadership leadership, List<Pipeline> pipelines, PlacementPolicy policy) {
     this.replica = replica;
     this.leadership = leadership;
     this.pipelines = pipelines;
-    policy = new PlacementPolicy(replica.config.preferredLeader());
+    this.policy = policy;
   }
 
   boolean underWay() {
@@ -86,7 +87,7 @@ final class Handover {
         && (replica.applier.reached(last) || policy.troubled())) {
       invited = true;
       Failpoints.reach("raft.handing-over");
-      replica.send(successor.peer, new TakeOver(replica.term()));
+      replica.send(successor.peer, new TakeOver(replica.term(), replica.delays.peakMicros()));
     }
   }
 
@@ -111,7 +112,16 @@ final class Handover {
     }
     successor = policy.successor(reason, view()).map(leadership::pipeline).orElse(null);
     if (successor != null) {
-      LOG.info("Group {} hands over to {}: {}", replica.config.group(), successor.peer, reason);
+      LOG.info(
+          "Group {} hands over to {} for {}, from {} to {}",
+          replica.config.group(),
+          successor.peer,
+          reason,
+          replica.condition(),
+          successor.describe().condition());
+      if (reason == Reason.SLOWNESS) {
+        replica.delays.ledSlowly();
+      }
       invited = false;
       ticksLeft = Ticks.HANDOVER;
       // Brings its commit index up to date, so that it has little to apply once elected.

@@ -33,7 +33,7 @@ final class Leadership {
   private long serial;
   private boolean ended;
 
-  Leadership(Replica replica) {
+  Leadership(Replica replica, PlacementPolicy policy) {
     this.replica = replica;
     log = replica.log;
     applier = replica.applier;
@@ -41,7 +41,7 @@ final class Leadership {
     nextIndex = firstIndex + 1;
     peers = replica.config.peers();
     pipelines = peers.stream().map(peer -> new Pipeline(replica, this, peer)).toList();
-    handover = new Handover(replica, this, pipelines);
+    handover = new Handover(replica, this, pipelines, policy);
   }
 
   void start() {
@@ -127,6 +127,8 @@ final class Leadership {
     if (replicated >= firstIndex) {
       replica.commit(replicated);
     }
+    // Commits then never wait for a read from this disk, which may be why the lead should move.
+    log.keepCachedAfter(applier.appliedIndex());
     confirmReads();
     handover.advance();
   }
@@ -177,6 +179,7 @@ final class Leadership {
 
   void end() {
     ended = true;
+    log.keepCachedAfter(Long.MAX_VALUE);
     if (round != null) {
       unconfirmed.addAll(round.barriers());
     }

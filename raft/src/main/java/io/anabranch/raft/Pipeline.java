@@ -29,7 +29,7 @@ final class Pipeline {
   private long answeredSerial;
   private long rewoundAtSerial;
   private long applied;
-  private Condition condition = new Condition(Fitness.NEEDS_SNAPSHOT, false, 0);
+  private Condition condition = new Condition(Fitness.NEEDS_SNAPSHOT, false, 0, 0);
   private boolean outranked;
   private boolean probing;
   private boolean reading;

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Decides, for one term, whether the lead should move and where to. It sees the group once a tick,
  * and has no clock and no effects.
  *
- * <p>A move that can wait never goes to a replica that is worse in any respect, so no two reasons
- * pass the lead back and forth.
+ * <p>A move that can wait never goes to a replica that a reason would soon move it from, so no two
+ * reasons pass the lead back and forth.
  */
 final class PlacementPolicy {
   /** Why the lead should move, most urgent first. */
@@ -27,20 +27,29 @@ final class PlacementPolicy {
      * By the time that this is acted on, a heartbeat has asked whether the peer's disk is sound.
      */
     BAD_DISK(HandoverCause.TROUBLE, Ticks.HEARTBEAT + 2),
+    SLOWNESS(HandoverCause.SLOWNESS, Ticks.SLOW_STEADY),
     /** Replicas that finish within a moment of each other are not worth a handover. */
     UNFINISHED_WORK(HandoverCause.UNFINISHED_WORK, Ticks.HEARTBEAT + 2),
     BALANCE(HandoverCause.PREFERENCE, Ticks.PREFERRED_STEADY),
     /** The policy never finds this reason itself, and only picks the successor. */
-    REQUEST(HandoverCause.REQUEST, Integer.MAX_VALUE);
+    REQUEST(HandoverCause.REQUEST, 1);
 
     final HandoverCause cause;
 
-    /** For how many ticks in a row the reason must hold. */
+    /** For how many ticks the reason must hold. */
     final int steadyTicks;
 
     Reason(HandoverCause cause, int steadyTicks) {
       this.cause = cause;
       this.steadyTicks = steadyTicks;
+    }
+
+    /** Delays are sampled, so one tick at which a slow leader looks well does not clear it. */
+    private int count(int held, boolean holds) {
+      if (holds && this != REQUEST) {
+        return Math.min(held + 1, steadyTicks);
+      }
+      return this == SLOWNESS ? Math.max(0, held - 2) : 0;
     }
   }
 
@@ -68,17 +77,30 @@ final class PlacementPolicy {
   private static final int NEAR_THE_END = 16;
 
   private final @Nullable NodeId preferred;
+  private final boolean needsWorkToServe;
   private final Map<Reason, Integer> heldTicks = new EnumMap<>(Reason.class);
   private int troubledTicks;
   private int restTicks;
+  private int nextRestTicks = Ticks.AFTER_FAILED_HANDOVER;
   private long commitAtLastTick;
   private int workAtLastTick;
 
   /** A follower that has not applied this far has not heard of the leader's newest work. */
   private long workKnownAt;
 
-  PlacementPolicy(@Nullable NodeId preferred) {
+  /**
+   * The delay of the leader that handed over, until this one has shown that it can be quick. If it
+   * is as slow, the load is the cause, and a third replica would do no better.
+   */
+  private int inheritedDelayMicros;
+
+  private int quickTicks;
+  private int ticks;
+
+  PlacementPolicy(@Nullable NodeId preferred, boolean needsWorkToServe, int inheritedDelayMicros) {
     this.preferred = preferred;
+    this.needsWorkToServe = needsWorkToServe;
+    this.inheritedDelayMicros = inheritedDelayMicros;
   }
 
   /** Returns the reason for which to start a handover now, if there is one. */
@@ -91,11 +113,12 @@ final class PlacementPolicy {
       workKnownAt = leader.applying();
     }
     workAtLastTick = leader.condition().unfinishedWork();
+    judgeLoad(view);
     Reason due = null;
     for (Reason reason : Reason.values()) {
       boolean holds = view.followers().stream().anyMatch(peer -> favours(reason, leader, peer));
-      int held = holds ? heldTicks.getOrDefault(reason, 0) + 1 : 0;
-      heldTicks.put(reason, reason == Reason.REQUEST ? 0 : held);
+      int held = reason.count(heldTicks.getOrDefault(reason, 0), holds);
+      heldTicks.put(reason, held);
       if (due == null && held >= reason.steadyTicks && isDue(reason, view)) {
         due = reason;
       }
@@ -114,6 +137,7 @@ final class PlacementPolicy {
                 .thenComparing(peer -> !keepsUp(leader, peer))
                 .thenComparing(peer -> peer.condition().cold())
                 .thenComparingInt(peer -> peer.condition().unfinishedWork())
+                .thenComparing(peer -> hasQuickerPeer(peer.condition(), view))
                 .thenComparing(peer -> !peer.id().equals(preferred))
                 .thenComparingLong(peer -> -peer.match()))
         .map(Follower::id);
@@ -126,7 +150,8 @@ final class PlacementPolicy {
             isSound(view.leader(), other)
                 && !other.condition().cold()
                 && other.applied() >= workKnownAt
-                && other.condition().unfinishedWork() < follower.condition().unfinishedWork());
+                && (hasLessWork(other.condition(), follower.condition())
+                    || isQuicker(other.condition(), follower.condition())));
   }
 
   /** Returns whether the leader has been unable to serve for too long to wait for its applying. */
@@ -134,15 +159,26 @@ final class PlacementPolicy {
     return troubledTicks >= Ticks.STALL;
   }
 
-  /** Says that the state machine is being asked. If it declines, every reason must hold anew. */
+  /** Says that the state machine is being asked. If it declines, it is soon asked again. */
   void asked() {
-    heldTicks.clear();
+    restTicks = Math.max(restTicks, Ticks.AFTER_DECLINED_HANDOVER);
+    heldTicks.remove(Reason.BALANCE);
   }
 
   /** Says that a successor did not take over. Writes waited for it, so the next try can wait. */
   void failed() {
-    heldTicks.clear();
-    restTicks = Ticks.AFTER_FAILED_HANDOVER;
+    restTicks = nextRestTicks;
+    nextRestTicks = Math.min(2 * nextRestTicks, Ticks.AFTER_MANY_FAILED_HANDOVERS);
+    heldTicks.remove(Reason.BAD_DISK);
+  }
+
+  private void judgeLoad(View view) {
+    if (inheritedDelayMicros > 0) {
+      quickTicks = hasQuickerPeer(view.leader().condition(), view) ? 0 : quickTicks + 1;
+      if (quickTicks >= Ticks.QUICK_STEADY || ++ticks >= Ticks.OVERLOAD_PATIENCE) {
+        inheritedDelayMicros = 0;
+      }
+    }
   }
 
   private boolean isDue(Reason reason, View view) {
@@ -160,18 +196,42 @@ final class PlacementPolicy {
       case BAD_DISK ->
           (own.fitness() == Fitness.SHORT_OF_DISK || own.fitness() == Fitness.DAMAGED)
               && isSound(leader, peer);
-      case UNFINISHED_WORK ->
+      case SLOWNESS ->
           isSound(leader, peer)
-              && peer.applied() >= workKnownAt
-              && other.unfinishedWork() < own.unfinishedWork();
+              && isQuicker(other, own)
+              && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
+      case UNFINISHED_WORK ->
+          isSound(leader, peer) && peer.applied() >= workKnownAt && hasLessWork(other, own);
       // Work may go faster on a leader, so equal counts do not make two replicas equal.
       case BALANCE ->
           peer.id().equals(preferred)
               && isSound(leader, peer)
               && own.unfinishedWork() == 0
-              && other.unfinishedWork() == 0;
+              && other.unfinishedWork() == 0
+              && !isSlower(other, own);
       case REQUEST -> true;
     };
+  }
+
+  private boolean hasLessWork(Condition one, Condition than) {
+    return one.unfinishedWork() < than.unfinishedWork()
+        && (needsWorkToServe || !isSlower(one, than));
+  }
+
+  /** Work that is needed to serve makes its replica look slow, and a move would waste it. */
+  private boolean isQuicker(Condition one, Condition than) {
+    return isSlower(than, one)
+        && one.unfinishedWork() <= than.unfinishedWork()
+        && !(needsWorkToServe && than.unfinishedWork() > 0);
+  }
+
+  private boolean hasQuickerPeer(Condition condition, View view) {
+    return view.followers().stream()
+        .anyMatch(peer -> isSound(view.leader(), peer) && isSlower(condition, peer.condition()));
+  }
+
+  private static boolean isSlower(Condition first, Condition second) {
+    return Delays.clearlyWorse(first.delayMicros(), second.delayMicros());
   }
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */

@@ -48,8 +48,9 @@ sealed interface RaftMessage extends Message {
    *
    * @param cold it is still {@linkplain RaftGroup#coldUntil getting ready} to lead at full speed
    * @param unfinishedWork see {@link StateMachine#unfinishedWork}
+   * @param delayMicros see {@link Delays}
    */
-  record Condition(Fitness fitness, boolean cold, int unfinishedWork) {}
+  record Condition(Fitness fitness, boolean cold, int unfinishedWork, int delayMicros) {}
 
   /** The rounds of an election. */
   enum Round {
@@ -101,8 +102,19 @@ sealed interface RaftMessage extends Message {
   /** Tells a replica that is behind which term it is. */
   record NewerTerm(long term) implements InTerm {}
 
-  /** The leader asks a follower that holds its whole log to stand for election now. */
-  record TakeOver(long term) implements InTerm {}
+  /**
+   * The leader asks a follower that holds its whole log to stand for election now.
+   *
+   * @param delayMicros the leader's own {@link Delays}, which the load may pass on with the lead
+   */
+  record TakeOver(long term, int delayMicros) implements InTerm {}
+
+  /**
+   * Lets any two replicas time their round trip, each by its own clock.
+   *
+   * @param echoNanos the last time that the receiver sent, plus how long the sender has held it
+   */
+  record Timing(long sentNanos, @Nullable Long echoNanos) implements RaftMessage {}
 
   /** A follower is stopping, so it is no use as a successor. */
   record Goodbye(long term) implements InTerm {}

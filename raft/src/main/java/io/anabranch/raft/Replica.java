@@ -20,6 +20,7 @@ import io.anabranch.raft.RaftMessage.SnapshotDamaged;
 import io.anabranch.raft.RaftMessage.SnapshotDone;
 import io.anabranch.raft.RaftMessage.SnapshotInUse;
 import io.anabranch.raft.RaftMessage.TakeOver;
+import io.anabranch.raft.RaftMessage.Timing;
 import io.anabranch.raft.RaftMessage.TokenHeld;
 import io.anabranch.raft.RaftMessage.Vote;
 import io.anabranch.raft.RaftMessage.VoteRequest;
@@ -51,9 +52,11 @@ final class Replica {
   final Inspection inspection;
   final Rewind rewind;
   final Admission admission;
+  final Delays delays;
   private final StateMachine<?> machine;
   private final SnapshotFetcher fetcher;
   private final Compaction compaction;
+  private final DelayProbe delayProbe;
   private final List<CompletableFuture<Void>> awaitingSuccessor = new ArrayList<>();
   private @Nullable Leadership leadership;
   private @Nullable Following following;
@@ -62,6 +65,7 @@ final class Replica {
   private long ticks;
   private int electionTicks;
   private int patience;
+  private int inviterDelayMicros;
   private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
   private boolean retiring;
   private boolean withdrawn;
@@ -101,6 +105,8 @@ final class Replica {
     rewind = new Rewind(this, machine);
     fetcher = new SnapshotFetcher(this, files);
     compaction = new Compaction(this, machine);
+    delays = new Delays(config.majority() - 1);
+    delayProbe = new DelayProbe(this, delays);
   }
 
   void start() {
@@ -151,6 +157,7 @@ final class Replica {
       case Report report -> admission.hear(peer, report);
       case HoldToken hold -> admission.hold(peer, hold);
       case TokenHeld held -> admission.held(held);
+      case Timing timing -> delayProbe.hear(peer, timing);
       case SnapshotInUse _ -> snapshots.renew(peer);
       case SnapshotDone _ -> snapshots.release(peer);
       case SnapshotDamaged _ -> {
@@ -187,7 +194,10 @@ final class Replica {
       case Rejected answer when leadership != null ->
           leadership.answered(peer, pipeline -> pipeline.rejected(answer));
       case Goodbye _ when leadership != null -> leadership.answered(peer, Pipeline::left);
-      case TakeOver _ -> stand(true);
+      case TakeOver invitation -> {
+        inviterDelayMicros = invitation.delayMicros();
+        stand(true);
+      }
       default -> {}
     }
   }
@@ -278,13 +288,19 @@ final class Replica {
     log.save(log.ballot().withVote(newTerm, config.self()));
   }
 
-  void lead() {
+  void lead(boolean invited) {
     LOG.info("{} leads group {} in term {}", config.self(), config.group(), term());
     abandonElection();
     if (applier.appliedIndex() > log.last().index()) {
       diverge();
     }
-    leadership = new Leadership(this);
+    leadership =
+        new Leadership(
+            this,
+            new PlacementPolicy(
+                config.preferredLeader(),
+                machine.needsWorkToServe(),
+                invited ? inviterDelayMicros : 0));
     leadership.start();
     publishStatus();
   }
@@ -331,6 +347,7 @@ final class Replica {
     }
     strand.schedule(Ticks.untilNext(config.self(), scheduler.nanos()), this::tick);
     applier.tick();
+    delayProbe.tick();
     if (following != null) {
       following.tick();
     }
@@ -454,7 +471,11 @@ final class Replica {
   }
 
   Condition condition() {
-    return new Condition(fitness(), !warmth.isDone(), machine.unfinishedWork());
+    return new Condition(
+        fitness(),
+        !warmth.isDone(),
+        machine.unfinishedWork(),
+        leads() ? delays.leaderMicros() : delays.followerMicros());
   }
 
   /** Returns the ticks for which this replica lets better candidates go first. */

@@ -19,6 +19,8 @@ public interface StateMachine<R> {
   enum HandoverCause {
     /** The preferred leader is back, and can as well take over later. */
     PREFERENCE,
+    /** This replica's machine adds much more to a write's time than a peer's would. */
+    SLOWNESS,
     /** A peer has less {@linkplain #unfinishedWork unfinished work}. */
     UNFINISHED_WORK,
     /** {@link RaftGroup#handOver} was called, as at a clean stop. */
@@ -71,6 +73,14 @@ public interface StateMachine<R> {
    */
   default int unfinishedWork() {
     return 0;
+  }
+
+  /**
+   * Returns whether clients get no answers from a leader with {@linkplain #unfinishedWork
+   * unfinished work}. The work then places the lead, however slow a replica is. Any thread.
+   */
+  default boolean needsWorkToServe() {
+    return false;
   }
 
   /** Makes what is applied durable, because the log has grown. Runs off the loop and may block. */

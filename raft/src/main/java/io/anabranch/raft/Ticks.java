@@ -33,13 +33,28 @@ final class Ticks {
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
   static final int HANDOVER = 4;
 
-  static final int AFTER_FAILED_HANDOVER = 2 * SECOND;
+  /** The wait after a first failed handover that was not urgent. It doubles with each failure. */
+  static final int AFTER_FAILED_HANDOVER = SECOND / 2;
+
+  static final int AFTER_MANY_FAILED_HANDOVERS = 30 * SECOND;
+
+  /** The wait before a state machine that has declined a handover is asked again. */
+  static final int AFTER_DECLINED_HANDOVER = 4;
 
   /** How long a leader may be unable to apply before it hands over. */
   static final int STALL = 2;
 
   /** With a first look and {@link #STALL}, a blocked loop gets as long as a silent process. */
   static final int BLOCKED = 6;
+
+  /** How long a leader's delays must be clearly worse than a peer's. */
+  static final int SLOW_STEADY = 2 * SECOND;
+
+  /** How long a new leader must be as quick as its peers to show that the load is not too much. */
+  static final int QUICK_STEADY = 3 * SECOND;
+
+  /** After so long, a leader that has been slow ever since it took over lets another try. */
+  static final int OVERLOAD_PATIENCE = 600 * SECOND;
 
   static final int PREFERRED_STEADY = 10 * SECOND;
   static final int SNAPSHOT_LEASE = 30 * SECOND;

@@ -17,7 +17,7 @@ class PlacementPolicyTest {
   private static final NodeId PREFERRED = new NodeId("preferred");
   private static final NodeId OTHER = new NodeId("other");
   private static final long INDEX = 50_000;
-  private static final int FOR_EVER = 600 * Ticks.SECOND;
+  private static final int FOR_EVER = 120 * Ticks.SECOND;
 
   private record Move(Reason reason, NodeId to, int ticks) {}
 
@@ -26,10 +26,11 @@ class PlacementPolicyTest {
     Fitness fitness = Fitness.READY;
     boolean cold;
     int work;
+    int delayMillis = 2;
     long applied = INDEX;
 
     Condition condition() {
-      return new Condition(fitness, cold, work);
+      return new Condition(fitness, cold, work, 1000 * delayMillis);
     }
 
     Follower as(NodeId id) {
@@ -40,7 +41,7 @@ class PlacementPolicyTest {
   private final State leader = new State();
   private final State preferred = new State();
   private final State other = new State();
-  private final PlacementPolicy policy = new PlacementPolicy(PREFERRED);
+  private PlacementPolicy policy = new PlacementPolicy(PREFERRED, false, 0);
 
   @Test
   void returnsToThePreferredReplicaOnceItHasBeenSteady() {
@@ -99,6 +100,8 @@ class PlacementPolicyTest {
     policy.failed();
     assertThat(nextMove().map(Move::ticks)).hasValue(Ticks.AFTER_FAILED_HANDOVER);
     policy.failed();
+    assertThat(nextMove().map(Move::ticks)).hasValue(2 * Ticks.AFTER_FAILED_HANDOVER);
+    policy.failed();
     leader.fitness = Fitness.SHORT_OF_DISK;
     assertThat(nextMove()).hasValue(new Move(Reason.BAD_DISK, PREFERRED, 4));
   }
@@ -117,6 +120,74 @@ class PlacementPolicyTest {
     assertThat(policy.outranked(other.as(OTHER), view())).isFalse();
     other.work = 1;
     assertThat(policy.outranked(preferred.as(PREFERRED), view())).isFalse();
+  }
+
+  @Test
+  void aSlowLeaderLeavesForAQuickPeerEvenIfAnotherIsPreferred() {
+    leader.delayMillis = 90;
+    preferred.delayMillis = 30;
+    assertThat(nextMove()).hasValue(new Move(Reason.SLOWNESS, OTHER, Ticks.SLOW_STEADY));
+  }
+
+  @Test
+  void staysWhenAllAreSlowOrThePreferredReplicaIs() {
+    leader.delayMillis = 60;
+    other.delayMillis = 30;
+    preferred.delayMillis = 200;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
+  void briefTroubleMovesNothing() {
+    preferred.cold = true;
+    for (int tick = 0; tick < FOR_EVER; tick++) {
+      leader.delayMillis = tick % (3 * Ticks.SECOND) < Ticks.SLOW_STEADY - 1 ? 50 : 2;
+      assertThat(policy.tick(view())).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeaderThatIsAsSlowAsItsPredecessorStaysUntilItHasBeenQuick() {
+    policy = new PlacementPolicy(null, false, 40_000);
+    leader.delayMillis = 50;
+    assertThat(nextMove()).isEmpty();
+    leader.delayMillis = 2;
+    assertThat(nextMove()).isEmpty();
+    leader.delayMillis = 50;
+    assertThat(nextMove().map(Move::reason)).hasValue(Reason.SLOWNESS);
+  }
+
+  @Test
+  void aLeaderThatIsFarSlowerThanItsPredecessorLeaves() {
+    policy = new PlacementPolicy(null, false, 40_000);
+    leader.delayMillis = 100;
+    assertThat(nextMove().map(Move::reason)).hasValue(Reason.SLOWNESS);
+  }
+
+  @Test
+  void aSlowReplicaWithTheLeastWorkNeitherGetsTheLeadNorLosesIt() {
+    leader.work = 1;
+    preferred.work = 1;
+    other.delayMillis = 50;
+    assertThat(nextMove()).isEmpty();
+    leader.work = 0;
+    leader.delayMillis = 50;
+    assertThat(nextMove()).isEmpty();
+    preferred.work = 0;
+    assertThat(nextMove()).hasValue(new Move(Reason.SLOWNESS, PREFERRED, Ticks.SLOW_STEADY));
+  }
+
+  @Test
+  void workThatIsNeededToServeOutweighsDelays() {
+    policy = new PlacementPolicy(PREFERRED, true, 0);
+    leader.work = 1;
+    preferred.work = 1;
+    other.work = 1;
+    leader.delayMillis = 50;
+    assertThat(nextMove()).isEmpty();
+    other.work = 0;
+    other.delayMillis = 500;
+    assertThat(nextMove()).hasValue(new Move(Reason.UNFINISHED_WORK, OTHER, 4));
   }
 
   private Optional<Move> nextMove() {

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.net.NodeKind;
 import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.StateMachine.HandoverCause;
@@ -186,6 +187,11 @@ final class ShardMachine implements StateMachine<Long> {
   @Override
   public int unfinishedWork() {
     return replica.unfinished().count();
+  }
+
+  @Override
+  public boolean needsWorkToServe() {
+    return replica.transport().kind() == NodeKind.BRANCH_SHARD;
   }
 
   @Override

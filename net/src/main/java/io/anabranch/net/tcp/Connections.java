@@ -79,7 +79,9 @@ final class Connections {
     if (!encrypt) {
       channel.pipeline().remove(SslHandler.class);
     }
-    channel.pipeline().addFirst(new IdleStateHandler(idle.toSeconds(), 0, 0, TimeUnit.SECONDS), watch);
+    channel
+        .pipeline()
+        .addFirst(new IdleStateHandler(idle.toSeconds(), 0, 0, TimeUnit.SECONDS), watch);
   }
 
   /** The listening end answers a ping, and the calling end does not. */

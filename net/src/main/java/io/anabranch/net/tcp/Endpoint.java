@@ -25,7 +25,8 @@ record Endpoint(
     EventLoopGroup promptThreads,
     EventLoopGroup bulkThreads,
     Executor slowWork,
-    Callers callers, Consumer<NodeId> onCaller) {
+    Callers callers,
+    Consumer<NodeId> onCaller) {
   EventLoopGroup threads(Lane lane) {
     return lane == Lane.BULK ? bulkThreads : promptThreads;
   }

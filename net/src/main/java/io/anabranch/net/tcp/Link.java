@@ -296,8 +296,7 @@ final class Link {
       }
       switch (frame.kind()) {
         case ANSWER, FAILURE -> answered(frame);
-        case WELCOME ->
-            welcomed(context, Wire.decode(Inbound.Welcome.class, frame.body()));
+        case WELCOME -> welcomed(context, Wire.decode(Inbound.Welcome.class, frame.body()));
         case REFUSAL ->
             close(context, "refused: " + new String(frame.body().array(), StandardCharsets.UTF_8));
         case PING -> {}

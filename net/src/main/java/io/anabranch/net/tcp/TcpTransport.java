@@ -73,7 +73,8 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
                   task.run();
                   return Done.DONE;
                 }),
-            new Callers(), this::checkConnections);
+            new Callers(),
+            this::checkConnections);
   }
 
   public void listen(InetSocketAddress address) throws IOException {

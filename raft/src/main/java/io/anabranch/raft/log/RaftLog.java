@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftLog {
   private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
   private static final Duration RETRY = Duration.ofMillis(500);
+  private static final Duration HUNG = Duration.ofSeconds(1);
 
   private sealed interface Change {}
 
@@ -44,9 +46,11 @@ public final class RaftLog {
     final List<Runnable> waiters = new ArrayList<>();
     long bytes;
     long lastIndex;
+    long startNanos;
   }
 
   private final Executor owner;
+  private final Scheduler scheduler;
   private final Loop diskLoop;
   private final Segments segments;
   private final BallotFile ballotFile;
@@ -59,9 +63,11 @@ public final class RaftLog {
   private long cachedBytes;
   private long synced;
   private long unreadable;
+  private long keptAfter = Long.MAX_VALUE;
   private Batch gathering = new Batch();
   private @Nullable Batch writing;
   private @Nullable String failure;
+  private OptionalLong syncNanos = OptionalLong.empty();
 
   /** Owned by the disk's loop. */
   private boolean closed;
@@ -69,6 +75,7 @@ public final class RaftLog {
   public RaftLog(Disk disk, RaftConfig config, Scheduler scheduler, Executor owner, long applied)
       throws IOException {
     this.owner = owner;
+    this.scheduler = scheduler;
     tuning = config.tuning();
     boolean hasPeers = config.members().size() > 1;
     ballotFile = new BallotFile(disk);
@@ -116,6 +123,17 @@ public final class RaftLog {
 
   public long unsyncedBytes() {
     return gathering.bytes + (writing == null ? 0 : writing.bytes);
+  }
+
+  /**
+   * Returns how long the last batch took, if any ended since the last call, or how long one has
+   * hung.
+   */
+  public OptionalLong takeSyncNanos() {
+    OptionalLong taken = syncNanos;
+    syncNanos = OptionalLong.empty();
+    long writingNanos = writing == null ? 0 : scheduler.nanos() - writing.startNanos;
+    return writingNanos > HUNG.toNanos() ? OptionalLong.of(writingNanos) : taken;
   }
 
   public long diskBytes() {
@@ -188,6 +206,7 @@ public final class RaftLog {
     if (writing == null && !gathering.changes.isEmpty()) {
       Batch batch = gathering;
       batch.lastIndex = terms.lastIndex();
+      batch.startNanos = scheduler.nanos();
       gathering = new Batch();
       writing = batch;
       diskLoop.execute(() -> persist(batch));
@@ -227,15 +246,26 @@ public final class RaftLog {
 
   private void persisted(Batch batch, List<Segments.Extent> written) {
     failure = null;
+    syncNanos = OptionalLong.of(scheduler.nanos() - batch.startNanos);
     extents = written;
     synced = batch.lastIndex;
-    while (cachedBytes > tuning.cacheBytes() && cache.firstKey() <= synced) {
-      evict(cache.headMap(cache.firstKey(), true));
-    }
+    shrinkCache();
     writing = null;
     write();
     batch.waiters.forEach(Runnable::run);
     onSynced.run();
+  }
+
+  /** Keeps the entries after the index in memory, however much they take. */
+  public void keepCachedAfter(long index) {
+    keptAfter = index;
+    shrinkCache();
+  }
+
+  private void shrinkCache() {
+    while (cachedBytes > tuning.cacheBytes() && cache.firstKey() <= Math.min(synced, keptAfter)) {
+      evict(cache.headMap(cache.firstKey(), true));
+    }
   }
 
   private void evict(Map<Long, Entry> entries) {

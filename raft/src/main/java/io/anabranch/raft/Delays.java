@@ -1,0 +1,139 @@
+package io.anabranch.raft;
+
+import com.google.common.primitives.Longs;
+import io.anabranch.net.NodeId;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What a replica's machine would add to the slower writes, if it led: the longest of the wait for a
+ * processor, a sync of the log, and a round trip to a majority. A sum would count a pause up to
+ * three times. Leaders and followers sample alike, so their measures compare. The queue of a
+ * leader's own work is left out, since it follows the lead.
+ */
+final class Delays {
+  private static final int FIRST_MEMORY_TICKS = 60 * Ticks.SECOND;
+  private static final int LONGEST_MEMORY_TICKS = 16 * FIRST_MEMORY_TICKS;
+
+  /** Smaller differences are not worth a handover, which itself delays a few writes. */
+  private static final long MARGIN_MICROS = 5_000;
+
+  private static final long MOST_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
+
+  /** A peak halves in about two seconds. */
+  private static final double PEAK_DECAY = 0.983;
+
+  /** The last samples, which start as zeros. A few of the worst do not count, being flukes. */
+  private static final class Samples {
+    private final long[] nanos;
+    private final int ignored;
+    private int next;
+    private long sampledAtTick;
+
+    Samples(int size, int ignored) {
+      nanos = new long[size];
+      this.ignored = ignored;
+    }
+
+    void add(long sample) {
+      nanos[next] = Math.max(0, sample);
+      next = (next + 1) % nanos.length;
+    }
+
+    long high() {
+      long[] sorted = nanos.clone();
+      Arrays.sort(sorted);
+      return sorted[sorted.length - 1 - ignored];
+    }
+
+    void clear() {
+      Arrays.fill(nanos, 0);
+    }
+  }
+
+  private final int peersForMajority;
+  private final Samples wakeUps = new Samples(64, 6);
+  private final Samples syncs = new Samples(32, 3);
+  private final Map<NodeId, Samples> roundTrips = new HashMap<>();
+  private long ticks;
+  private int measuredMicros;
+  private int peakMicros;
+  private int rememberedMicros;
+  private long rememberedUntilTick;
+  private int memoryTicks;
+
+  Delays(int peersForMajority) {
+    this.peersForMajority = peersForMajority;
+  }
+
+  static boolean clearlyWorse(int micros, int thanMicros) {
+    return micros > 2L * thanMicros + MARGIN_MICROS;
+  }
+
+  void wokeLate(long nanos) {
+    wakeUps.add(nanos);
+  }
+
+  void synced(long nanos) {
+    syncs.add(nanos);
+  }
+
+  void roundTrip(NodeId peer, long nanos) {
+    // The median leaves out most pauses, which count at the replica that has them.
+    Samples samples = roundTrips.computeIfAbsent(peer, _ -> new Samples(8, 4));
+    samples.add(nanos);
+    samples.sampledAtTick = ticks;
+  }
+
+  /** Takes in the samples since the last tick. */
+  void tick() {
+    ticks++;
+    long roundTrip =
+        roundTrips.values().stream()
+            .filter(samples -> ticks - samples.sampledAtTick <= 2 * Ticks.SECOND)
+            .mapToLong(Samples::high)
+            .sorted()
+            .limit(peersForMajority)
+            .max()
+            .orElse(0);
+    long worst = Longs.max(wakeUps.high(), syncs.high(), roundTrip);
+    measuredMicros = (int) Math.min(worst / 1000, MOST_MICROS);
+    peakMicros = Math.max(measuredMicros, (int) (peakMicros * PEAK_DECAY));
+  }
+
+  int leaderMicros() {
+    return measuredMicros;
+  }
+
+  /** Returns a measure that a lucky second does not lower, for a leader to be compared with. */
+  int peakMicros() {
+    return peakMicros;
+  }
+
+  /** A machine may be slow only under a leader's load, so a follower owns up to how it last led. */
+  int followerMicros() {
+    return Math.max(peakMicros, ticks < rememberedUntilTick ? rememberedMicros : 0);
+  }
+
+  /** Says that this replica gives up the lead for being slow. Each relapse is remembered longer. */
+  void ledSlowly() {
+    if (ticks >= rememberedUntilTick) {
+      boolean relapse = memoryTicks > 0 && ticks - rememberedUntilTick < LONGEST_MEMORY_TICKS;
+      memoryTicks = relapse ? Math.min(4 * memoryTicks, LONGEST_MEMORY_TICKS) : FIRST_MEMORY_TICKS;
+    }
+    rememberedMicros = peakMicros;
+    rememberedUntilTick = ticks + memoryTicks;
+  }
+
+  /** Says that the writes have stopped. No delay harms anyone then, and none is sampled. */
+  void clear() {
+    wakeUps.clear();
+    syncs.clear();
+    roundTrips.clear();
+    measuredMicros = 0;
+    peakMicros = 0;
+    rememberedUntilTick = Math.min(rememberedUntilTick, ticks);
+  }
+}

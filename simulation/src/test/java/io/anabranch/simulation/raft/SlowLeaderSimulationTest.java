@@ -1,0 +1,115 @@
+package io.anabranch.simulation.raft;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A leader that is slow but alive is replaced, and the lead does not wander when that is no use.
+ */
+class SlowLeaderSimulationTest {
+  private static final Duration PROMISE = Duration.ofSeconds(5);
+  private static final Duration WATCH = Duration.ofSeconds(30);
+  private static final Duration DELAY = Duration.ofMillis(30);
+  private static final Duration QUOTA_PERIOD = Duration.ofMillis(100);
+  private static final Duration QUOTA_PAUSE = Duration.ofMillis(40);
+
+  private static final List<BiConsumer<Group, Predicate<Member>>> AILMENTS =
+      List.of(
+          SlowLeaderSimulationTest::throttle,
+          SlowLeaderSimulationTest::slowDisk,
+          SlowLeaderSimulationTest::slowNetwork);
+
+  @Test
+  void aSlowLeaderIsReplacedAndStaysReplaced() {
+    Group.run(
+        3,
+        group -> {
+          Member slow = calmLeader(group);
+          group.world.pick(AILMENTS).accept(group, member -> member == slow);
+          group.director.sleep(PROMISE);
+          group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
+          changesAtMost(group, 0, WATCH);
+        });
+  }
+
+  @Test
+  void aSlowFollowerIsPassedOver() {
+    Group.run(
+        3,
+        group -> {
+          Member leader = calmLeader(group);
+          Member quick = group.world.pick(group.others(leader));
+          group.world.pick(AILMENTS.subList(0, 2)).accept(group, member -> member != quick);
+          group.director.sleep(PROMISE.multipliedBy(2));
+          group.world.check(quick.leads(), "the only quick replica leads");
+        });
+  }
+
+  @Test
+  void nothingMovesWhenAllAreSlow() {
+    Group.run(
+        3,
+        group -> {
+          calmLeader(group);
+          group.world.pick(AILMENTS).accept(group, _ -> true);
+          changesAtMost(group, 0, WATCH);
+        });
+  }
+
+  /** One move shows that the load is the cause, and one more brings the lead home. */
+  @Test
+  void slownessThatFollowsTheLeadIsNotChased() {
+    Group.run(
+        3,
+        group -> {
+          calmLeader(group);
+          throttle(group, Member::leads);
+          changesAtMost(group, 2, Duration.ofSeconds(100));
+        });
+  }
+
+  /** Returns the leader once it has no other reason to move. */
+  private static Member calmLeader(Group group) {
+    group.members.forEach(member -> member.process.stallWithChance(0));
+    group.director.sleep(Duration.ofSeconds(4));
+    group.members.stream()
+        .filter(Member::preferred)
+        .forEach(preferred -> group.until("the preferred replica leads", preferred::leads));
+    group.director.sleep(Duration.ofSeconds(1));
+    return group.leader();
+  }
+
+  private static void changesAtMost(Group group, int changes, Duration time) {
+    long term = group.leader().machine.group().status().term();
+    group.director.sleep(time);
+    long changed = group.leader().machine.group().status().term() - term;
+    group.world.check(changed <= changes, "the lead does not wander", changed);
+  }
+
+  private static void throttle(Group group, Predicate<Member> sick) {
+    for (Member member : group.members) {
+      group.world.after(
+          QUOTA_PERIOD.dividedBy(100).multipliedBy(group.world.random().nextInt(100)),
+          () -> throttle(group, member, sick));
+    }
+  }
+
+  private static void throttle(Group group, Member member, Predicate<Member> sick) {
+    if (sick.test(member)) {
+      member.process.pause(QUOTA_PAUSE);
+    }
+    group.world.after(QUOTA_PERIOD, () -> throttle(group, member, sick));
+  }
+
+  private static void slowDisk(Group group, Predicate<Member> sick) {
+    group.members.stream().filter(sick).forEach(member -> member.process.slowDisk(DELAY));
+  }
+
+  private static void slowNetwork(Group group, Predicate<Member> sick) {
+    var ids = group.members.stream().filter(sick).map(member -> member.id).toList();
+    group.network.makeLate((from, _, _) -> ids.contains(from) ? DELAY : Duration.ZERO);
+  }
+}
