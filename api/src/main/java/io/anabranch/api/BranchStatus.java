@@ -6,12 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One branch on every shard.
  *
+ * @param building whether a replica that serves a shard has yet to build and verify a table or an
+ *     index of the branch
  * @param clusterDiskBytes what the mirror and all branches take, counting one replica of each shard
  * @param problem why it is not being fed
  */
 public record BranchStatus(
     String name,
     BranchState state,
+    boolean building,
     long misfitRows,
     long ownRows,
     List<Shard> shards,

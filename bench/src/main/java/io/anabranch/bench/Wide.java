@@ -104,7 +104,7 @@ final class Wide {
     reads("live", cluster.database("live"));
     time("later branch", 0, () -> cluster.createBranch("own"));
     Database own = cluster.database("own");
-    time("ALTER", charges.rows(), () -> own.execute(Cycle.CHANGE));
+    time("ALTER", charges.rows(), () -> cluster.alter("own", Cycle.CHANGE));
     time(
         "verify",
         charges.rows(),
@@ -225,7 +225,7 @@ final class Wide {
 
   private void change(String what, long rows, String alter) {
     cluster.createBranch("change");
-    time("ALTER, " + what, rows, () -> cluster.database("change").execute(alter));
+    time("ALTER, " + what, rows, () -> cluster.alter("change", List.of(alter)));
     time(
         "merge, " + what,
         rows,

@@ -28,6 +28,7 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
 import java.util.List;
@@ -39,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard of the branch cluster: one mirror of its production shard, and every branch. */
 public final class BranchRole implements ShardRole {
   /** What runs while this replica leads. */
-  record Leadership(Feeder feeder, Verifier verifier, Quota quota) {}
+  record Leadership(Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -82,6 +83,17 @@ public final class BranchRole implements ShardRole {
 
   private MirrorMachine machine() {
     return new MirrorMachine(data());
+  }
+
+  @Override
+  public int unfinishedWork() {
+    Store store = data().store();
+    return (int)
+        data()
+            .branches()
+            .flatMap(branch -> branch.targetTrees().stream())
+            .filter(trees -> !trees.stream().allMatch(store::isComplete))
+            .count();
   }
 
   @Override
@@ -162,7 +174,8 @@ public final class BranchRole implements ShardRole {
             branch ->
                 branch.beginSwitch(
                     plan.change(),
-                    Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor")));
+                    Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor"),
+                    plan.defersBuild()));
     if (leadership != null) {
       // The switch may be anchored at a swap that the mirror has yet to read.
       leadership.feeder().hurry();
@@ -222,6 +235,7 @@ public final class BranchRole implements ShardRole {
     copier.follow(data().mirror().seed());
     if (leadership != null) {
       leadership.feeder().stateChanged();
+      leadership.builds().stateChanged();
       clashes.stateChanged();
     }
     host.waiters().check();
@@ -230,8 +244,11 @@ public final class BranchRole implements ShardRole {
   @Override
   public void startLeading() {
     Feeder feeder = new Feeder(host, production, copier);
-    leadership = new Leadership(feeder, new Verifier(host, production, feeder), new Quota());
+    leadership =
+        new Leadership(
+            feeder, new Verifier(host, production, feeder), new Quota(), new BuildWatch(host));
     feeder.start();
+    leadership.builds().stateChanged();
     clashes.stateChanged();
   }
 
@@ -239,6 +256,7 @@ public final class BranchRole implements ShardRole {
   public void stopLeading() {
     if (leadership != null) {
       leadership.feeder().stop();
+      leadership.builds().stop();
       leadership = null;
       host.waiters().check();
     }

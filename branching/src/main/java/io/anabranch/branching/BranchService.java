@@ -212,9 +212,11 @@ final class BranchService {
               production,
               0,
               0,
-              0);
+              0,
+              BranchRequests.Building.NONE);
     }
     LogTail applied = host.data().applied(branch);
+    BranchRequests.Building building = leadership.get().builds().report(entry.id(), branch);
     long lagMillis = freshness.lagMillis(applied, branch.hold() == null);
     return store ->
         new BranchRequests.BranchReport(
@@ -229,7 +231,8 @@ final class BranchService {
             TableMisfits.list(
                     branch.misfits(store, table -> clashes.known(branch, table, store)), 0)
                 .count(),
-            branch.overlay().count(store));
+            branch.overlay().count(store),
+            building);
   }
 
   private CompletableFuture<Misfit.Listing> misfits(BranchRequests.ListMisfits list) {

@@ -292,7 +292,18 @@ final class FakeShards {
       }
       Feeding feeding =
           atCut == null ? Feeding.AWAITING_CUT : branch.paused() ? Feeding.PAUSED : Feeding.LIVE;
-      return new BranchReport(id, feeding, branch.cutId(), schema(id).version(), 0, 0, 0, 0, 0, 0);
+      return new BranchReport(
+          id,
+          feeding,
+          branch.cutId(),
+          schema(id).version(),
+          0,
+          0,
+          0,
+          0,
+          0,
+          0,
+          BranchRequests.Building.NONE);
     }
 
     private Done step(DatabaseId id, long step, Runnable action) {

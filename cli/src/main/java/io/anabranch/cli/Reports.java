@@ -47,6 +47,7 @@ final class Reports {
                 Words.name(status.state()),
                 Words.count(status.misfitRows()),
                 Words.count(status.ownRows()))
+        + (status.building() ? "It is building tables or indexes.\n" : "")
         + (status.problem() == null ? "" : "Problem: " + Words.plain(status.problem()) + "\n")
         + Words.table(
             "SHARD,START,APPLIED,PRODUCTION,LAG MS",

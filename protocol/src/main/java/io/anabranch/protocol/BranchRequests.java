@@ -107,7 +107,19 @@ public final class BranchRequests {
       long productionPosition,
       long lagMillis,
       long misfitRows,
-      long ownRows) {}
+      long ownRows,
+      Building building) {}
+
+  /**
+   * A branch's builds on the replica that serves a shard.
+   *
+   * @param underWay whether any of its trees is not yet built and verified there
+   * @param failure why a build failed, until it is tried again
+   * @param rowsPerSecond the speed of the last large copy that this leader saw, or 0
+   */
+  public record Building(boolean underWay, @Nullable String failure, long rowsPerSecond) {
+    public static final Building NONE = new Building(false, null, 0);
+  }
 
   /** Everything on one branch shard. */
   public record ShardReport(MirrorReport mirror, List<BranchReport> branches, long diskBytes) {}

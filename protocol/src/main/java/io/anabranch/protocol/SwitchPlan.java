@@ -11,20 +11,28 @@ import org.jspecify.annotations.Nullable;
  * @param anchor for a branch, its whole definition after the switch; null for production
  * @param mustBeEmpty the tables in which any row stops the switch, if there are such
  * @param discardsOwnRows true if the switch is a branch's reset
+ * @param defersBuild true if a branch swaps as soon as it knows that its rows fit, and builds its
+ *     tables afterwards
  */
 public record SwitchPlan(
     long fromVersion,
     SchemaChange change,
     @Nullable Anchor anchor,
     @Nullable Set<TableId> mustBeEmpty,
-    @Nullable Boolean discardsOwnRows) {
+    @Nullable Boolean discardsOwnRows,
+    @Nullable Boolean defersBuild) {
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null);
+    this(fromVersion, change, anchor, null, null, null);
+  }
+
+  /** Returns the switch for DDL on a branch. */
+  public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
+    return new SwitchPlan(fromVersion, change, anchor, null, null, true);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
-    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true);
+    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null);
   }
 
   public boolean resets() {

@@ -141,7 +141,10 @@ final class Replica implements ShardHost, LocalShard {
 
   void load() {
     versions.clear();
-    store.onProgress(this::treesChanged);
+    store.onProgress(() -> {
+      versions().storeChanged();
+      treesChanged();
+    });
     state.load(store);
     role().load();
     unfinished.changed();

@@ -267,6 +267,11 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public boolean isComplete(TreeId tree) {
+    return latest().isComplete(tree);
+  }
+
+  @Override
   public @Nullable Bytes meta(Bytes key) {
     return latest().meta(key);
   }

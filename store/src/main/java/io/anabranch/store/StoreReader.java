@@ -10,6 +10,9 @@ public interface StoreReader {
   /** Returns a tree as it is now, or as the given freeze holds it. */
   TreeReader tree(TreeId tree, @Nullable FreezeId at);
 
+  /** Returns whether a tree is in the forest, built and verified. */
+  boolean isComplete(TreeId tree);
+
   @Nullable Bytes meta(Bytes key);
 
   RowCursor scanMeta(KeyRange range);

@@ -151,6 +151,45 @@ class StoreTest {
   }
 
   @Test
+  void aYoungBuildStartsAgainToTakeInANewIndex() {
+    AtomicLong passes = new AtomicLong();
+    Semaphore held = startAndHoldShadow(passes);
+    replica.reshape(ALL);
+    held.release();
+    checkAll(replica);
+    assertThat(passes).hasValue(1);
+  }
+
+  @Test
+  void aBuildThatMadeWayForAScanGoesOnByItself() {
+    AtomicLong passes = new AtomicLong();
+    Semaphore held = startAndHoldShadow(passes);
+    TreeDef rule = new TreeDef.Rule(ROOT, null, Tables.apply(Tables.C, "<>", Tables.number(9)));
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS, INDEX, rule));
+    // The first start is still held, so only a second can complete the rows.
+    replica.await(Set.of(INDEX, SHADOW));
+    held.release();
+    assertThat(passes).hasValue(2);
+  }
+
+  /** Holds the first build at its start, and counts the builds that reach their end. */
+  private Semaphore startAndHoldShadow(AtomicLong passes) {
+    load(3000);
+    Semaphore held = new Semaphore(0);
+    AtomicBoolean first = new AtomicBoolean(true);
+    Failpoints.listen(point -> {
+      if (point.equals("build.started") && first.getAndSet(false)) {
+        held.acquireUninterruptibly();
+      } else if (point.equals("build.verified")) {
+        passes.incrementAndGet();
+      }
+    });
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    Replica.until(held::hasQueuedThreads);
+    return held;
+  }
+
+  @Test
   void aCheckpointTakenDuringABuildFinishesItElsewhere() {
     load(3000);
     replica.reshape(ALL);

@@ -1,5 +1,6 @@
 package io.anabranch.bench.cycle;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
@@ -9,6 +10,7 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.config.CommandContext.Progress;
 import io.anabranch.bench.workload.Database;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
  */
 public record Cluster(
     ApiClient api, Progress progress, List<String> gateways, Optional<Path> authority) {
+  private static final Duration BUILD_POLL = Duration.ofMillis(50);
+
   /** A cluster on this machine, which needs no TLS. */
   public Cluster(ApiClient api, Progress progress) {
     this(api, progress, List.of(), Optional.empty());
@@ -70,6 +74,18 @@ public record Cluster(
 
   public void createBranch(String branch) {
     await(api.createBranch(branch, false, null));
+  }
+
+  /** Runs DDL on a branch, and returns once the rows and indexes that it calls for are built. */
+  public void alter(String branch, List<String> statements) {
+    database(branch).execute(statements);
+    awaitBuilt(branch);
+  }
+
+  public void awaitBuilt(String branch) {
+    while (api.branchStatus(branch).building()) {
+      Uninterruptibles.sleepUninterruptibly(BUILD_POLL);
+    }
   }
 
   public void dropBranch(String branch) {

@@ -84,6 +84,7 @@ public final class Crowd implements AutoCloseable {
           }
           noteDisk();
           rewrites.forEach(this::add);
+          branches.forEach(cluster::awaitBuilt);
         });
     double withAll = watch((count + 1) + " branches", watch);
     noteDisk();

@@ -85,8 +85,7 @@ public final class Cycle implements AutoCloseable {
       if (branches > 1) {
         crowd.gather(branches - 1, idle, log);
       }
-      timeline.run(
-          "alter", Role.CYCLE, dataset.rows(), () -> cluster.database(branch).execute(CHANGE));
+      timeline.run("alter", Role.CYCLE, dataset.rows(), () -> cluster.alter(branch, CHANGE));
       timeline.run("merge", Role.CYCLE, dataset.rows(), () -> cluster.buildMerge(branch));
       OpenTransaction open = new OpenTransaction(cluster.production());
 

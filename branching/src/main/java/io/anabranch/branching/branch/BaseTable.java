@@ -7,9 +7,12 @@ import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +21,81 @@ import org.jspecify.annotations.Nullable;
  * @param source production's table at the version that these rows come from
  * @param mapping from the source's rows to the branch's
  * @param projection what runs on each read, if the rows tree is not in the branch's layout
+ * @param interim null once every replica must have the built table
  */
 public record BaseTable(
     Table source,
     TreeId sourceRows,
     RowMapping mapping,
     @Nullable RowMapping projection,
-    Placement placement) {
+    Placement placement,
+    @Nullable Interim interim) {
+  /**
+   * Marks a table that only answers until it is built. It has the built table's rows and misfits
+   * and all its unique indexes, but may lack other indexes.
+   *
+   * @param target the table that is being built, or null while that is put off
+   */
+  public record Interim(@Nullable BaseTable target) {}
+
+  BaseTable(
+      Table source,
+      TreeId sourceRows,
+      RowMapping mapping,
+      @Nullable RowMapping projection,
+      Placement placement) {
+    this(source, sourceRows, mapping, projection, placement, null);
+  }
+
+  /** Returns an interim table for this one. */
+  BaseTable interim(@Nullable RowMapping onRead, Placement trees) {
+    return new BaseTable(source, sourceRows, mapping, onRead, trees, new Interim(null));
+  }
+
+  /** Says what is being built for an interim table. A built one stays as it is. */
+  BaseTable building(Function<BaseTable, @Nullable BaseTable> target) {
+    return interim == null
+        ? this
+        : new BaseTable(
+            source, sourceRows, mapping, projection, placement, new Interim(target.apply(this)));
+  }
+
+  Optional<BaseTable> target() {
+    return Optional.ofNullable(interim == null ? null : interim.target());
+  }
+
+  /** Returns the built table, if this replica has all of it. */
+  public Optional<BaseTable> built(Trees trees) {
+    return interim == null
+        ? Optional.of(this)
+        : target().filter(built -> built.placement.trees().stream().allMatch(trees::isComplete));
+  }
+
+  boolean hasSameRowsAs(BaseTable other) {
+    return source.equals(other.source)
+        && sourceRows.equals(other.sourceRows)
+        && mapping.equals(other.mapping);
+  }
+
+  boolean hasIndex(IndexId index) {
+    return placement.indexes().containsKey(index);
+  }
+
+  /** Returns this table or its target, whichever can answer from an index on this replica. */
+  Optional<BaseTable> withIndex(IndexId index, Trees trees) {
+    return target()
+        .filter(built -> trees.isComplete(built.placement.index(index)))
+        .or(() -> Optional.of(this).filter(table -> table.hasIndex(index)));
+  }
+
+  /** Reads the built rows as soon as this replica has them. */
   public PlacedReader reader(Table table, Trees trees) {
+    BaseTable best =
+        target().filter(built -> trees.isComplete(built.placement.rows())).orElse(this);
+    return best.ownReader(table, trees);
+  }
+
+  PlacedReader ownReader(Table table, Trees trees) {
     return new PlacedReader(table, placement, trees, projection);
   }
 

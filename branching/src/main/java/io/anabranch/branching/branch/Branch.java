@@ -46,6 +46,7 @@ public record Branch(
    * @param live whether the base follows the mirror, and so ends the hold
    * @param newKeys for the tables that have another production key in this base than in the present
    *     one, how production changed their rows
+   * @param defersBuild true if it swaps to interim tables where it can
    */
   public record Pending(
       SchemaChange change,
@@ -53,7 +54,8 @@ public record Branch(
       Overlay overlay,
       @Nullable Base base,
       boolean live,
-      Map<TableId, RowMapping> newKeys) {}
+      Map<TableId, RowMapping> newKeys,
+      @Nullable Boolean defersBuild) {}
 
   public Schema schema() {
     return overlay.rows().schema();
@@ -111,7 +113,26 @@ public record Branch(
     if (catchUp != null) {
       trees.addAll(catchUp.trees());
     }
+    targetTrees().forEach(trees::addAll);
     return trees;
+  }
+
+  /** Returns, for each interim table that is being built, the trees of the forest that it needs. */
+  public List<Set<TreeId>> targetTrees() {
+    List<Set<TreeId>> all = new ArrayList<>();
+    if (fed != null) {
+      fed.targets().forEach(target -> all.add(target.placement().trees()));
+    }
+    if (hold != null) {
+      hold.base().targets().forEach(target -> all.add(hold.unfrozen(target)));
+    }
+    return all;
+  }
+
+  /** Returns whether this replica has built every table that the branch reads. */
+  public boolean isBuilt(StoreReader store) {
+    Trees trees = baseTrees(store);
+    return base().tables().values().stream().allMatch(table -> table.built(trees).isPresent());
   }
 
   /** Returns null for a table that holds no rows of production. */

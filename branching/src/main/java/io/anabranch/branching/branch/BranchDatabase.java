@@ -1,5 +1,7 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -13,6 +15,7 @@ import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A branch on one shard, as transactions see it.
@@ -35,6 +38,18 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   @Override
   public TableReader shadow(TableId table, StoreReader store) {
     return new PendingView(branch, store).table(table);
+  }
+
+  @Override
+  public Set<IndexId> unfinishedIndexes(TableId table, StoreReader store) {
+    BaseTable base = branch.base().tables().get(table);
+    if (base == null || base.interim() == null) {
+      return Set.of();
+    }
+    return schema().table(table).indexes().stream()
+        .map(Index::id)
+        .filter(index -> base.withIndex(index, branch.baseTrees(store)).isEmpty())
+        .collect(Collectors.toSet());
   }
 
   @Override

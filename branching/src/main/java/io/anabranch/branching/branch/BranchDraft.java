@@ -1,10 +1,13 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.collect.Sets;
 import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.SwitchPlan;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every branch is also held while the mirror has only part of a transaction. No hold ends in
  * that time, and no switch swaps to trees that follow the mirror.
+ *
+ * <p>DDL swaps to interim tables, which need at most a scan. Each is built afterwards as the latest
+ * edits have it, so the statements of a migration share one build.
  */
 public final class BranchDraft {
   private final Workbench bench;
@@ -100,7 +106,7 @@ public final class BranchDraft {
   public void reset() {
     overlay = Overlay.create(bench.draft(), overlay.rows().schema());
     if (pending != null) {
-      beginSwitch(pending.change(), pending.anchor());
+      beginSwitch(pending.change(), pending.anchor(), pending.defersBuild());
     }
   }
 
@@ -108,10 +114,17 @@ public final class BranchDraft {
     overlay = overlay.with(overlay.backfills().with(updates, anchor.edits()));
   }
 
-  public void beginSwitch(SchemaChange change, SwitchPlan.Anchor next) {
+  public void beginSwitch(
+      SchemaChange change, SwitchPlan.Anchor next, @Nullable Boolean defersBuild) {
     pending =
         new Branch.Pending(
-            change, next, overlay.shadow(bench.draft(), change), null, false, Map.of());
+            change,
+            next,
+            overlay.shadow(bench.draft(), change),
+            null,
+            false,
+            Map.of(),
+            defersBuild);
   }
 
   public void cancelSwitch() {
@@ -135,6 +148,34 @@ public final class BranchDraft {
     fed = original.catchUp();
   }
 
+  /** Replaces the interim table that was waiting for these trees. */
+  public void built(Set<TreeId> trees) {
+    Schema schema = overlay.rows().schema();
+    if (fed != null) {
+      fed =
+          fed.map(
+              schema,
+              (_, table) ->
+                  table
+                      .target()
+                      .filter(target -> target.placement().trees().equals(trees))
+                      .orElse(table));
+    }
+    Hold held = hold;
+    if (held != null) {
+      hold =
+          held.withBase(
+              held.base()
+                  .map(
+                      schema,
+                      (_, table) ->
+                          table
+                              .target()
+                              .filter(target -> held.unfrozen(target).equals(trees))
+                              .orElse(table)));
+    }
+  }
+
   /** Holds the branch at a position after which its trees no longer follow the mirror. */
   public void detach(LogTail at, Tables mirror) {
     if (hold == null) {
@@ -144,7 +185,8 @@ public final class BranchDraft {
   }
 
   /** Follows production's swap, which comes just after the given position. */
-  public void follow(SchemaChange change, LogTail before, Tables old, Tables mirror) {
+  public void follow(ProductionTables old, LogTail before, Tables mirror) {
+    SchemaChange change = old.pending().change();
     Base base = fed;
     if (base == null) {
       return;
@@ -152,11 +194,11 @@ public final class BranchDraft {
     Optional<Base> next =
         bench
             .planLive(mirror, anchor, overlay.rows().schema(), untouched(base, change))
-            .flatMap(planned -> withoutBuilding(base, planned, change, mirror));
+            .flatMap(planned -> withoutBuilding(base, planned, change, old.shadowTrees(), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
       fed = next.get();
     } else {
-      detach(before, old);
+      detach(before, old.current());
     }
   }
 
@@ -172,11 +214,11 @@ public final class BranchDraft {
   }
 
   private Optional<Base> withoutBuilding(
-      Base base, Base planned, SchemaChange change, Tables mirror) {
+      Base base, Base planned, SchemaChange change, Set<TreeId> shadows, Tables mirror) {
     Map<TableId, BaseTable> tables = new HashMap<>(planned.tables());
     for (TableChange table : change.tables()) {
       BaseTable wanted = tables.get(table.id());
-      BaseTable present = base.tables().get(table.id());
+      BaseTable present = withAllTrees(base.tables().get(table.id()), shadows);
       if (wanted != null && !bench.complete().containsAll(wanted.placement().trees())) {
         Optional<BaseTable> carried =
             present != null && table instanceof TableChange.Altered altered
@@ -190,6 +232,20 @@ public final class BranchDraft {
       }
     }
     return Optional.of(new Base(planned.productionVersion(), tables));
+  }
+
+  /**
+   * An interim table reads production's old rows, so it cannot follow a swap. Its target can, if
+   * the swap has waited for the same trees.
+   */
+  private @Nullable BaseTable withAllTrees(@Nullable BaseTable table, Set<TreeId> shadows) {
+    return table == null || table.interim() == null
+        ? table
+        : table
+            .target()
+            .filter(target ->
+                Sets.union(bench.complete(), shadows).containsAll(target.placement().trees()))
+            .orElse(null);
   }
 
   /**
@@ -210,19 +266,45 @@ public final class BranchDraft {
     if (fed != null && !paused && whole) {
       hold = null;
     }
+    Branch.Pending planned =
+        pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold()));
+    if (fed != null) {
+      fed = withTargets(fed, bench.livePlanner(), planned);
+    }
+    if (hold != null) {
+      // A hold that ends by itself is not worth a build.
+      hold =
+          hold.withBase(
+              paused || (fed == null && catchUp == null)
+                  ? withTargets(hold.base(), hold.planner(bench.draft()), planned)
+                  : withoutTargets(hold.base()));
+    }
     Branch next =
-        new Branch(
-            startPosition,
-            cutId,
-            paused,
-            anchor,
-            overlay,
-            fed,
-            hold,
-            catchUp,
-            pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold())));
+        new Branch(startPosition, cutId, paused, anchor, overlay, fed, hold, catchUp, planned);
     HiddenKeys.carryOver(bench, original, next);
     return next;
+  }
+
+  private Base withTargets(Base base, TablePlanner planner, Branch.@Nullable Pending change) {
+    return base.map(
+        overlay.rows().schema(),
+        (table, present) ->
+            present.building(interim ->
+                isOutdatedBy(change, table, interim) ? null : planner.built(table, interim)));
+  }
+
+  private Base withoutTargets(Base base) {
+    return base.map(overlay.rows().schema(), (_, table) -> table.building(_ -> null));
+  }
+
+  /** A build whose rows the pending switch will discard must not slow that switch's own work. */
+  private boolean isOutdatedBy(Branch.@Nullable Pending change, Table table, BaseTable interim) {
+    BaseTable next =
+        change == null || change.base() == null ? null : change.base().tables().get(table.id());
+    return next != null
+        && !next.mapping().equals(interim.mapping())
+        && !Sets.union(bench.complete(), original.base().trees())
+            .containsAll(next.placement().trees());
   }
 
   /** Such a switch may be armed already, so it must stay able to swap. */
@@ -232,21 +314,14 @@ public final class BranchDraft {
   }
 
   private Branch.Pending plan(Branch.Pending change, Tables mirror, boolean staysHeld) {
-    Schema schema = change.overlay().rows().schema();
     Optional<Base> live = Optional.empty();
     Optional<Base> held = Optional.empty();
     if (mirror.schema().version() >= change.anchor().productionVersion()) {
       if (!staysHeld) {
-        live = bench.planLive(mirror, change.anchor(), schema, keptBy(change, fed));
+        live = plan(change, bench.livePlanner(), mirror, fed, true);
       }
       if (live.isEmpty() && hold != null) {
-        held =
-            bench.plan(
-                hold.placer(bench.draft()),
-                hold.mirror(),
-                change.anchor(),
-                schema,
-                keptBy(change, hold.base()));
+        held = plan(change, hold.planner(bench.draft()), hold.mirror(), hold.base(), false);
       }
     }
     Base next = live.orElse(held.orElse(null));
@@ -257,7 +332,45 @@ public final class BranchDraft {
         change.overlay(),
         next,
         live.isPresent(),
-        next == null ? Map.of() : HiddenKeys.newKeys(bench.history(), present, next));
+        next == null ? Map.of() : HiddenKeys.newKeys(bench.history(), present, next),
+        change.defersBuild());
+  }
+
+  private Optional<Base> plan(
+      Branch.Pending change,
+      TablePlanner planner,
+      Tables production,
+      @Nullable Base present,
+      boolean live) {
+    Schema schema = change.overlay().rows().schema();
+    Map<TableId, BaseTable> kept = keptBy(change, present);
+    Optional<Base> built = bench.plan(planner, production, change.anchor(), schema, kept);
+    if (!Boolean.TRUE.equals(change.defersBuild())) {
+      return built;
+    }
+    Base earlier = change.live() == live ? change.base() : null;
+    return built.map(base ->
+        base.map(
+            schema,
+            (table, planned) -> {
+              BaseTable chosen = earlier == null ? null : earlier.tables().get(table.id());
+              if (chosen != null && chosen.hasSameRowsAs(planned)) {
+                // Other trees may be complete by now, but an armed switch must keep its own.
+                return chosen;
+              }
+              return kept.containsKey(table.id())
+                  ? planned
+                  : planner
+                      .interim(table, planned, presentTable(present, table.id()))
+                      .orElse(planned);
+            }));
+  }
+
+  private TablePlanner.@Nullable Present presentTable(@Nullable Base base, TableId id) {
+    BaseTable table = base == null ? null : base.tables().get(id);
+    return table == null
+        ? null
+        : new TablePlanner.Present(overlay.rows().schema().table(id), table);
   }
 
   private Map<TableId, BaseTable> keptBy(Branch.Pending change, @Nullable Base base) {
@@ -288,6 +401,6 @@ public final class BranchDraft {
         trees.stream()
             .filter(forest::containsKey)
             .collect(Collectors.toMap(tree -> tree, forest::get));
-    hold = new Hold(freeze, at, mirror, frozen, base);
+    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base));
   }
 }

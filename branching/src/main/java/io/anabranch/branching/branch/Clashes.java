@@ -62,6 +62,10 @@ final class Clashes {
       parts.add(live(own.index(index.id())).digest());
       parts.add(trees.open(base.placement().index(index.id())).digest());
     }
+    if (base.interim() != null) {
+      // A row that is set aside is still in an interim table's indexes.
+      base.placement().guards().forEach(guard -> parts.add(trees.open(guard.tree()).misfitCount()));
+    }
     if (!base.keepsKey()) {
       // Under a new key, the rows themselves decide which of production's show.
       parts.add(live(own.rows()).digest());
@@ -95,7 +99,9 @@ final class Clashes {
         production.take(
             value,
             key -> {
-              if (found.size() < MAX_FOUND && reader.showsProductionAt(key)) {
+              if (found.size() < MAX_FOUND
+                  && reader.showsProductionAt(key)
+                  && reader.productionRow(key) != null) {
                 found.add(
                     new TableMisfits.Found(
                         base.sourceKeys(key, trees).getFirst(),

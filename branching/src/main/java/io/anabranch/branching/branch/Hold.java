@@ -24,7 +24,7 @@ import java.util.Set;
 public record Hold(
     FreezeId freeze, LogTail at, Tables mirror, Map<TreeId, TreeDef> frozen, Base base) {
   public Trees trees(StoreReader store) {
-    return tree -> store.tree(tree, frozen.containsKey(tree) ? freeze : null);
+    return Trees.of(store, tree -> frozen.containsKey(tree) ? freeze : null);
   }
 
   /** Returns the trees of a base that the freeze does not keep by itself. */
@@ -34,12 +34,24 @@ public record Hold(
     return trees;
   }
 
+  Set<TreeId> unfrozen(BaseTable table) {
+    Set<TreeId> trees = table.placement().trees();
+    trees.removeAll(frozen.keySet());
+    return trees;
+  }
+
   Hold withBase(Base next) {
     return new Hold(freeze, at, mirror, frozen, next);
   }
 
-  /** Returns a placer that uses frozen trees where they serve, and otherwise builds from them. */
-  Placer placer(ForestDraft draft) {
+  /** Returns a planner that uses frozen trees where they serve, and otherwise builds from them. */
+  TablePlanner planner(ForestDraft draft) {
+    Set<TreeId> complete = base.trees();
+    complete.addAll(frozen.keySet());
+    return new TablePlanner(placer(draft), complete);
+  }
+
+  private Placer placer(ForestDraft draft) {
     return new Placer(wanted -> {
       if (!frozen.containsKey(wanted.source())) {
         return draft.derive(wanted);

@@ -8,7 +8,9 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot.
  */
 final class OverlaidReader implements TableReader {
+  private final Table table;
   private final PlacedReader own;
   private final boolean hasOwnRows;
   private final boolean hidesRows;
@@ -50,7 +53,8 @@ final class OverlaidReader implements TableReader {
     hidesRows = hidden.count() > 0;
     this.base = base;
     this.trees = trees;
-    baseRows = base.reader(overlay.rows().schema().table(table), trees);
+    this.table = overlay.rows().schema().table(table);
+    baseRows = base.reader(this.table, trees);
     keepsKey = base.keepsKey();
   }
 
@@ -87,12 +91,18 @@ final class OverlaidReader implements TableReader {
 
   @Override
   public RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse) {
+    PlacedReader indexed =
+        base.interim() == null
+            ? baseRows
+            : base.withIndex(index, trees)
+                .orElseThrow(StatementRequests::indexUnfinished)
+                .ownReader(table, trees);
     if (!hasOwnRows) {
-      return baseRows.scanIndex(index, range, reverse, key -> !isHidden(key));
+      return indexed.scanIndex(index, range, reverse, key -> !isHidden(key));
     }
     return new JoinedCursor(
         own.scanIndex(index, range, reverse),
-        baseRows.scanIndex(index, range, reverse, this::showsProductionAt),
+        indexed.scanIndex(index, range, reverse, this::showsProductionAt),
         reverse);
   }
 

@@ -26,7 +26,7 @@ public record Workbench(
     Batch batch, Store store, ForestDraft draft, History history, Set<TreeId> complete) {
   /** Plans a base over production's tables, keeping those of an earlier base that pass a test. */
   Optional<Base> plan(
-      Placer placer,
+      TablePlanner planner,
       Tables production,
       SwitchPlan.Anchor anchor,
       Schema schema,
@@ -41,7 +41,14 @@ public record Workbench(
             if (mapping != null) {
               BaseTable same = kept.get(table.id());
               tables.put(
-                  table.id(), same != null ? same : place(placer, production, table, mapping));
+                  table.id(),
+                  same != null
+                      ? same
+                      : planner.built(
+                          production.schema().table(table.id()),
+                          production.placement(table.id()).rows(),
+                          table,
+                          mapping));
             }
           }
           return new Base(version, tables);
@@ -50,16 +57,10 @@ public record Workbench(
 
   Optional<Base> planLive(
       Tables mirror, SwitchPlan.Anchor anchor, Schema schema, Map<TableId, BaseTable> kept) {
-    return plan(new Placer(draft::derive), mirror, anchor, schema, kept);
+    return plan(livePlanner(), mirror, anchor, schema, kept);
   }
 
-  private static BaseTable place(
-      Placer placer, Tables production, Table table, RowMapping mapping) {
-    Table source = production.schema().table(table.id());
-    TreeId rows = production.placement(table.id()).rows();
-    return !mapping.isIdentity() && Placer.isProjection(mapping)
-        ? new BaseTable(
-            source, rows, mapping, mapping, placer.projected(source, rows, table, mapping))
-        : new BaseTable(source, rows, mapping, null, placer.stored(source, rows, table, mapping));
+  TablePlanner livePlanner() {
+    return new TablePlanner(new Placer(draft::derive), complete);
   }
 }

@@ -61,6 +61,10 @@ public sealed interface MirrorCommand {
   @WireTag(0xa538e3)
   record CaughtUp(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
 
+  /** Replaces a branch's interim table with the one that was built for it. */
+  @WireTag(0x4b17e2)
+  record Built(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
+
   /** Leaves an order for a coming cut. Only one that starts the branch names it. */
   @WireTag(0xfc2471)
   record Order(DatabaseId branch, long step, @Nullable String name, BranchEntry.CutOrder order)

@@ -46,6 +46,7 @@ public final class MirrorMachine {
               && new LogEntry(bytes).event() instanceof LogEvent.Swapped ->
           data.tables().shadowTrees();
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
+      case MirrorCommand.Built built when isAwaited(built) -> built.trees();
       default -> Set.of();
     };
   }
@@ -64,6 +65,11 @@ public final class MirrorMachine {
       case MirrorCommand.CaughtUp caughtUp -> {
         if (isAwaited(caughtUp)) {
           edit(batch, caughtUp.branch(), BranchDraft::caughtUp);
+        }
+      }
+      case MirrorCommand.Built built -> {
+        if (isAwaited(built)) {
+          edit(batch, built.branch(), draft -> draft.built(built.trees()));
         }
       }
       case MirrorCommand.Order order -> order(batch, order);
@@ -288,8 +294,7 @@ public final class MirrorMachine {
           } else if (event instanceof LogEvent.Swapped) {
             SchemaChange change = old.pending().change();
             data.remember(batch, old.version(), change);
-            reshaping.editAll(
-                branch -> branch.follow(change, before, old.current(), next.current()));
+            reshaping.editAll(branch -> branch.follow(old, before, next.current()));
           } else if (event instanceof LogEvent.LargeBegun && wasWhole) {
             reshaping.holdAll(before, entry.tail());
           } else if (event instanceof LogEvent.LargeEnded && data.isWhole(next)) {
@@ -363,6 +368,11 @@ public final class MirrorMachine {
               reshaping.edit(
                   new BranchEntry(entry.id(), entry.name(), step, order, entry.branch()), change));
     }
+  }
+
+  private boolean isAwaited(MirrorCommand.Built command) {
+    Branch branch = data.branch(command.branch());
+    return branch != null && branch.targetTrees().contains(command.trees());
   }
 
   private boolean isAwaited(MirrorCommand.CaughtUp command) {

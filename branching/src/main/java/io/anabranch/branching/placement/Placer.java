@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -54,20 +55,54 @@ public final class Placer {
             .allMatch(value -> value instanceof Expr.ColumnRef || value instanceof Expr.Constant);
   }
 
+  public TreeId derive(TreeDef.Derived definition) {
+    return derive.apply(definition);
+  }
+
+  /** Defines an index, given how to write its expressions over a tree's rows. */
+  public static TreeDef.Entries entries(TreeId rows, Index index, UnaryOperator<Expr> overRows) {
+    List<Index.Part> parts =
+        index.parts().stream()
+            .map(part ->
+                new Index.Part(overRows.apply(part.value()), part.descending(), part.nullsFirst()))
+            .toList();
+    Expr predicate = index.predicate() == null ? null : overRows.apply(index.predicate());
+    return new TreeDef.Entries(rows, null, parts, predicate, index.unique());
+  }
+
+  /** Returns a guard that lists the rows on which an expression fails, if there can be any. */
+  public Optional<Placement.Guard> failures(TreeId rows, Expr value) {
+    if (!Fallibility.canFail(value)) {
+      return Optional.empty();
+    }
+    // The condition is never false, so each misfit has the expression's own error.
+    TreeId tree = derive.apply(new TreeDef.Rule(rows, null, Fallibility.evaluates(value)));
+    return Optional.of(new Placement.Guard(tree, SqlState.DATA_EXCEPTION, "an expression fails"));
+  }
+
+  /** Returns guards that list the misfits of an index that is not unique, without building it. */
+  public List<Placement.Guard> indexFailures(
+      TreeId rows, Index index, UnaryOperator<Expr> overRows) {
+    TreeDef.Entries entries = entries(rows, index, overRows);
+    Expr predicate = entries.predicate();
+    return entries.parts().stream()
+        .map(Index.Part::value)
+        .map(value ->
+            predicate == null
+                ? value
+                : new Expr.Case(
+                    value.type(),
+                    List.of(new Expr.When(predicate, value)),
+                    Exprs.constant(value.type(), null)))
+        .flatMap(value -> failures(rows, value).stream())
+        .toList();
+  }
+
   private Placement place(
       Table source, Table target, RowMapping mapping, TreeId rows, UnaryOperator<Expr> overRows) {
     Map<IndexId, TreeId> indexes = new HashMap<>();
     for (Index index : target.indexes()) {
-      List<Index.Part> parts =
-          index.parts().stream()
-              .map(part ->
-                  new Index.Part(
-                      overRows.apply(part.value()), part.descending(), part.nullsFirst()))
-              .toList();
-      Expr predicate = index.predicate() == null ? null : overRows.apply(index.predicate());
-      indexes.put(
-          index.id(),
-          derive.apply(new TreeDef.Entries(rows, null, parts, predicate, index.unique())));
+      indexes.put(index.id(), derive.apply(entries(rows, index, overRows)));
     }
     Map<ColumnId, Expr> values = mapping.valuesById();
     List<Placement.Guard> guards = new ArrayList<>();

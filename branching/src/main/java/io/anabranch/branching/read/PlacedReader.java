@@ -3,6 +3,7 @@ package io.anabranch.branching.read;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
@@ -18,6 +19,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ public final class PlacedReader implements TableReader {
   private final Placement placement;
   private final Trees trees;
   private final TreeReader rows;
+  private final @Nullable RowMapping projection;
   private final @Nullable Translator onRead;
 
   /** Reads rows as they are stored or, given a projection, through it. */
@@ -37,6 +40,7 @@ public final class PlacedReader implements TableReader {
     this.trees = trees;
     rows = trees.open(placement.rows());
     onRead = projection == null ? null : new Translator(projection);
+    this.projection = projection;
   }
 
   public static PlacedReader of(Tables tables, TableId table, StoreReader store) {
@@ -76,17 +80,26 @@ public final class PlacedReader implements TableReader {
           if (!shows.test(key)) {
             return null;
           }
-          Bytes row = get(key);
+          Bytes row = rows.get(key);
           if (row == null) {
             throw new SqlException(
                 SqlState.DATA_CORRUPTED,
                 "index \"%s\" has an entry with no row".formatted(index.name()));
           }
-          return row;
+          return project(row);
         });
   }
 
-  private Bytes project(Bytes row) {
-    return onRead == null ? row : onRead.translate(row).row();
+  /** Returns null for a row that cannot be converted. It is set aside, and a guard lists it. */
+  private @Nullable Bytes project(Bytes row) {
+    try {
+      return onRead == null ? row : onRead.translate(row).row();
+    } catch (SqlException e) {
+      if (e.state() == SqlState.DATA_CORRUPTED
+          || !Fallibility.canFail(Objects.requireNonNull(projection))) {
+        throw e;
+      }
+      return null;
+    }
   }
 }

@@ -66,7 +66,7 @@ public record TableMisfits(
   /** Returns whether the source's row with this key is a misfit. */
   public boolean contains(Bytes sourceKey, Supplier<Optional<Bytes>> key) {
     return trees.open(placement.rows()).isMisfit(sourceKey)
-        || key.get()
+        || (keepsKey ? Optional.of(sourceKey) : key.get())
             .filter(shown ->
                 placement.trees().stream()
                     .anyMatch(
@@ -122,6 +122,10 @@ public record TableMisfits(
                   : shown(misfit, misfit.state(), misfit.message(), null));
     }
     for (Index index : table.indexes()) {
+      if (!placement.indexes().containsKey(index.id())) {
+        // Until the index is built, guards list its misfits.
+        continue;
+      }
       visitTree.accept(
           placement.index(index.id()),
           misfit ->

@@ -17,6 +17,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.state.Trees;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.TreeReader;
 import java.time.Duration;
@@ -65,12 +66,26 @@ public final class Verifier {
   public CompletableFuture<BranchRequests.Verification> watch(BranchRequests.Verify request) {
     host.data().started(request.branch());
     Job known = jobs.get(request.verificationId());
+    if (known == null && !isBuilt(request.branch())) {
+      Trees.failure(host.data().store(), host.data().started(request.branch()).trees())
+          .ifPresent(failure -> {
+            throw new SqlException(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the branch could not build its tables: " + failure);
+          });
+      return host.waiters()
+          .until(() -> isBuilt(request.branch()), Duration.ofMillis(request.waitMillis()))
+          .thenApply(_ -> new Findings().report(false));
+    }
     Job job = known != null ? known : start(request, 1);
     return host.waiters()
         .until(job.done()::isDone, Duration.ofMillis(request.waitMillis()))
         .thenApply(_ -> {
           if (job.done().isCompletedExceptionally()) {
             jobs.remove(request.verificationId());
+            if (!isBuilt(request.branch())) {
+              return new Findings().report(false);
+            }
             if (job.tries() < MAX_TRIES) {
               return start(request, job.tries() + 1).findings().report(false);
             }
@@ -81,6 +96,12 @@ public final class Verifier {
           }
           return job.findings().report(job.done().isDone());
         });
+  }
+
+  /** It is the built tables that are verified, so a verification waits for them. */
+  private boolean isBuilt(DatabaseId id) {
+    Branch branch = host.data().branch(id);
+    return branch == null || branch.isBuilt(host.data().store());
   }
 
   private Job start(BranchRequests.Verify request, int tries) {
@@ -150,7 +171,10 @@ public final class Verifier {
         for (Table table : scene.branch().schema().tables()) {
           BaseTable base = scene.branch().base().tables().get(table.id());
           if (base != null) {
-            new DerivationCheck(table, base, scene.branch().baseTrees(snapshot), scanner, findings)
+            BaseTable built =
+                base.built(scene.branch().baseTrees(snapshot))
+                    .orElseThrow(() -> new IllegalStateException("the branch was edited"));
+            new DerivationCheck(table, built, scene.branch().baseTrees(snapshot), scanner, findings)
                 .run();
             new AmbiguityCheck(
                     table,

@@ -16,10 +16,13 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.NodeId;
+import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,6 +41,7 @@ public final class MergePlanner {
   private static final long ASSUMED_ROWS_PER_SECOND = 250_000;
 
   private static final double FIXED_SECONDS = 0.5;
+  private static final Duration RATE_PATIENCE = Duration.ofSeconds(1);
 
   /** A clean merge, and its description. */
   public record Plan(MergeResult diff, Merge.Proposal proposal) {}
@@ -71,10 +75,7 @@ public final class MergePlanner {
             })
             .toList();
     long rows = rebuilds.stream().mapToLong(MergeStatus.Rebuild::rows).sum();
-    long rate =
-        branch.rowsPerSecond() > 0
-            ? branch.rowsPerSecond()
-            : ASSUMED_ROWS_PER_SECOND * leader.production().count();
+    long rate = rows == 0 ? ASSUMED_ROWS_PER_SECOND : rowsPerSecond(leader, branch);
     List<String> scanned = scanned(diff);
     var estimate =
         new MergeStatus.Estimate(
@@ -87,6 +88,20 @@ public final class MergePlanner {
         diff,
         new Merge.Proposal(
             changesOf(diff), diff.warnings(), estimate, Rewrites.of(diff.forProduction())));
+  }
+
+  /** Goes by the slowest shard that has timed one of the branch's own builds. */
+  private static long rowsPerSecond(Leader leader, Branch branch) {
+    OptionalLong slowest =
+        leader.branches().askWhoever(new BranchRequests.Inspect(), RATE_PATIENCE).stream()
+            .flatMap(shard -> shard.branches().stream())
+            .filter(report -> report.branch().equals(branch.id()))
+            .mapToLong(report -> report.building().rowsPerSecond())
+            .filter(rate -> rate > 0)
+            .min();
+    return slowest.isEmpty() && branch.rowsPerSecond() > 0
+        ? branch.rowsPerSecond()
+        : slowest.orElse(ASSUMED_ROWS_PER_SECOND) * leader.production().count();
   }
 
   /** Names the tables that keep their rows, each of which must pass a new constraint. */

@@ -30,7 +30,6 @@ import io.anabranch.sql.syntax.Parsed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * adoption.
  */
 final class SchemaDriver implements SwitchDriver.Owner {
-  /** Below this, a build's time is mostly fixed cost and says little about a merge's. */
-  private static final long ROWS_FOR_A_RATE = 100_000;
 
   private static final int AUDITED_CHARACTERS = 2_000;
 
@@ -55,7 +52,6 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private final SwitchDriver driver;
   private final Task task;
   private final DatabaseId database;
-  private OptionalLong plannedNanos = OptionalLong.empty();
 
   SchemaDriver(Leader leader, CutGuard cuts, Task task) {
     this.leader = leader;
@@ -78,9 +74,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
         SchemaChange edits = now.edits().then(result.change());
         refuseNewCounters(edits);
         plan(
-            result.change(),
-            new SwitchPlan.Anchor(now.baseVersion(), edits),
-            null,
+            SwitchPlan.edit(
+                now.version(), result.change(), new SwitchPlan.Anchor(now.baseVersion(), edits)),
             result.notices());
       }
     });
@@ -217,13 +212,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
       @Nullable Set<TableId> mustBeEmpty,
       List<SqlNotice> notices) {
     plan(
-        new SwitchPlan(term.state().schema(database).version(), change, anchor, mustBeEmpty, null),
+        new SwitchPlan(
+            term.state().schema(database).version(), change, anchor, mustBeEmpty, null, null),
         notices);
   }
 
   private void plan(SwitchPlan plan, List<SqlNotice> notices) {
     term.update(draft -> draft.put(new Switch(draft.nextNumber(), database, plan, notices)));
-    plannedNanos = OptionalLong.of(leader.scheduler().nanos());
   }
 
   @Override
@@ -271,7 +266,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (anchor == null) {
       draft.add(new Edit.ChangeProduction(change.plan().change()));
     } else if (task.command() instanceof Task.RunDdl) {
-      recordEdit(draft, anchor, report);
+      recordEdit(draft, anchor);
     } else {
       Branch branch = draft.state().branch(database);
       draft.put(branch.with(branch.definition().rebased(anchor)));
@@ -286,13 +281,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
     draft.end(task.done(change.plan().fromVersion() + 1, change.notices()));
   }
 
-  private void recordEdit(Draft draft, SwitchPlan.Anchor anchor, SwitchReport report) {
+  private void recordEdit(Draft draft, SwitchPlan.Anchor anchor) {
     Branch branch = draft.state().branch(database);
-    if (plannedNanos.isPresent() && report.rowsTotal() >= ROWS_FOR_A_RATE) {
-      long millis =
-          Duration.ofNanos(leader.scheduler().nanos() - plannedNanos.getAsLong()).toMillis();
-      branch = branch.withRate(report.rowsTotal() * 1000 / Math.max(1, millis));
-    }
+
     draft.put(branch.with(branch.definition().edited(anchor.edits(), task.user())));
     var voided =
         Failure.refused(

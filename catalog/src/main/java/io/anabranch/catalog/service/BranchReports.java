@@ -83,6 +83,11 @@ final class BranchReports {
     if (shards.size() < count) {
       return "no answer from %d of %d branch shards".formatted(count - shards.size(), count);
     }
+    for (BranchReport report : reportsOn(branch, shards)) {
+      if (report.building().failure() != null) {
+        return "a build failed, and will be tried again: " + report.building().failure();
+      }
+    }
     if (fed == BranchState.NEEDS_REBASE) {
       String tables =
           state.production().since(branch.definition().baseVersion()).tables().stream()
@@ -116,6 +121,7 @@ final class BranchReports {
     return new BranchStatus(
         name,
         fed,
+        reportsOn(branch, reports).stream().anyMatch(report -> report.building().underWay()),
         shards.stream().mapToLong(BranchStatus.Shard::misfitRows).sum(),
         shards.stream().mapToLong(BranchStatus.Shard::ownRows).sum(),
         shards,

@@ -82,10 +82,6 @@ public record Branch(
     return new Branch(id, name, created, expires, phase, next, rowsPerSecond, countedAge);
   }
 
-  public Branch withRate(long rate) {
-    return new Branch(id, name, created, expires, phase, definition, rate, countedAge);
-  }
-
   public Duration age() {
     return countedAge == null ? Duration.ZERO : countedAge;
   }

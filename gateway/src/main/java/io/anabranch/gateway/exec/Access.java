@@ -6,6 +6,7 @@ import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -77,6 +79,10 @@ public final class Access {
   public boolean isOneShard() {
     List<Formula> shardKeys = spans.getFirst().shardKeys();
     return spans.size() == 1 && shardKeys != null && shardKeys.size() == 1;
+  }
+
+  Optional<IndexId> indexId() {
+    return Optional.ofNullable(index).map(Index::id);
   }
 
   public Operation.Source source(UnaryOperator<Expr> renumber) {

@@ -1,6 +1,8 @@
 package io.anabranch.gateway.exec;
 
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.client.ReadPoint;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,7 +13,9 @@ public record ReadSet(long schemaVersion, List<Access> reads) {
   ReadPoint choose(Execution execution) {
     var needed = new TreeSet<Integer>();
     boolean mayReadAny = false;
+    var indexes = new HashSet<IndexId>();
     for (Access read : reads) {
+      read.indexId().ifPresent(indexes::add);
       Set<Integer> shards = read.shardsKnownAtStart(execution);
       if (shards == null) {
         mayReadAny = true;
@@ -19,6 +23,6 @@ public record ReadSet(long schemaVersion, List<Access> reads) {
         needed.addAll(shards);
       }
     }
-    return execution.session().isolation().readPoint(schemaVersion, needed, mayReadAny);
+    return execution.session().isolation().readPoint(schemaVersion, needed, mayReadAny, indexes);
   }
 }

@@ -9,6 +9,7 @@ import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.IndexWait;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.protocol.client.RejectedRowException;
@@ -48,6 +49,11 @@ final class PlanRunner {
     if (!(statement.statement() instanceof SessionStatement.Show)) {
       session.isolation().statementStarts(alone);
     }
+    return IndexWait.around(session, () -> tryToStart(portal, statement, alone, startNanos));
+  }
+
+  private Portal.Started tryToStart(
+      Portal portal, SharedStatement statement, boolean alone, long startNanos) {
     for (int tries = 1; ; tries++) {
       Planned plan = statement.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
@@ -71,6 +77,9 @@ final class PlanRunner {
             StatementRequests.isRowMoved(e)
                 ? tries < TRIES_FOR_MOVED_ROWS
                 : tries < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
+        if (StatementRequests.isIndexUnfinished(e)) {
+          work.undoTo(mark);
+        }
         if (!again) {
           throw e;
         }

@@ -2,6 +2,7 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Session.Snapshot;
@@ -35,7 +36,7 @@ public final class Isolation {
   public void statementStarts(boolean alone) {
     queried = true;
     if (!alone && snapshot == null && isRepeatable()) {
-      snapshot = shards.snapshot();
+      snapshot = IndexWait.around(session, shards::snapshot);
     }
   }
 
@@ -50,8 +51,9 @@ public final class Isolation {
   }
 
   /** Returns a point for the several reads of one statement, which the caller must close. */
-  public ReadPoint readPoint(long schemaVersion, Set<Integer> needed, boolean mayReadAny) {
-    return shards.readPoint(schemaVersion, needed, mayReadAny);
+  public ReadPoint readPoint(
+      long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
+    return shards.readPoint(schemaVersion, needed, mayReadAny, indexes);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */

@@ -69,7 +69,7 @@ public final class SchemaChanges {
             SqlNotice.plain(
                 String.format(
                     Locale.ROOT,
-                    "rewritten %,d of %,d rows (%d%%)",
+                    "processed %,d of %,d rows (%d%%)",
                     progress.rowsCopied(),
                     progress.rowsTotal(),
                     Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal()))));

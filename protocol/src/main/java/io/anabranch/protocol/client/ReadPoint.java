@@ -2,6 +2,7 @@ package io.anabranch.protocol.client;
 
 import static java.util.concurrent.Future.State.SUCCESS;
 
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.StampRequests;
@@ -10,6 +11,7 @@ import io.anabranch.protocol.sql.StampRequests.Fenced;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StampRequests.Stamp;
+import io.anabranch.protocol.sql.StatementRequests;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /**
  * One instant of a database, as of which any number of queries can read. Its shards keep their rows
@@ -81,6 +84,19 @@ public final class ReadPoint implements AutoCloseable {
       point.close();
       throw e;
     }
+  }
+
+  /**
+   * Closes this point and fails if a shard has yet to finish one of the indexes that will be read.
+   */
+  ReadPoint requireFinished(Predicate<IndexId> read) {
+    if (confirmations.values().stream()
+        .filter(call -> call.state() == SUCCESS)
+        .anyMatch(call -> call.resultNow().unfinishedIndexes().stream().anyMatch(read))) {
+      close();
+      throw StatementRequests.indexUnfinished();
+    }
+    return this;
   }
 
   boolean covers(int shard) {

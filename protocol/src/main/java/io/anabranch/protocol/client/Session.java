@@ -2,8 +2,10 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Plan;
@@ -89,11 +91,22 @@ public final class Session {
    * @param mayReadAny whether what it reads first may lead it to any other
    */
   public ReadPoint readPoint(long schemaVersion, Set<Integer> needed, boolean mayReadAny) {
+    return readPoint(schemaVersion, needed, mayReadAny, Set.of());
+  }
+
+  /**
+   * Returns such a point, at which the given indexes can be read. A branch may still be building
+   * one, and that must come out before the statement gives its first row.
+   */
+  public ReadPoint readPoint(
+      long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
     Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
     return possible.size() == 1
+            && (indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))
         ? ReadPoint.ofOneShard(cluster, possible.iterator().next())
         : ReadPoint.ofShards(
-            cluster, needed, possible, _ -> new ReadStamp(database.id(), schemaVersion, null));
+                cluster, needed, possible, _ -> new ReadStamp(database.id(), schemaVersion, null))
+            .requireFinished(indexes::contains);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */
@@ -108,10 +121,11 @@ public final class Session {
       Schema schema = database.schema();
       ReadPoint point =
           ReadPoint.ofShards(
-              cluster,
-              cluster.shards(),
-              cluster.shards(),
-              _ -> new ReadStamp(database.id(), schema.version(), null));
+                  cluster,
+                  cluster.shards(),
+                  cluster.shards(),
+                  _ -> new ReadStamp(database.id(), schema.version(), null))
+              .requireFinished(_ -> true);
       try {
         if (point.fence(database, schema)) {
           return new Snapshot(schema, point);

@@ -2,6 +2,7 @@ package io.anabranch.protocol.sql;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
@@ -9,6 +10,7 @@ import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +55,12 @@ public final class StampRequests {
   public record ReadStamp(DatabaseId database, long schemaVersion, @Nullable Statement only)
       implements Request<Stamp> {}
 
-  /** A shard's confirmed stamp. */
-  public record Stamp(long value) {}
+  /** A shard's confirmed stamp, and the indexes that a read at it may find unfinished. */
+  public record Stamp(long value, Set<IndexId> unfinishedIndexes) {
+    public Stamp(long value) {
+      this(value, Set.of());
+    }
+  }
 
   /** Makes every later commit on the shard come after the stamp, as a read at it would. */
   public record Fence(DatabaseId database, long stamp, long schemaVersion)

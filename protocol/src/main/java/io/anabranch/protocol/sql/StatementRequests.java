@@ -28,7 +28,23 @@ public final class StatementRequests {
   private static final String ROW_LEFT =
       "A row that the statement was about to lock went to another shard.";
 
+  private static final String INDEX_UNFINISHED = "an index is still being built on this branch";
+
   private StatementRequests() {}
+
+  /** Returns the error of a statement that did nothing, because it needs such an index. */
+  public static SqlException indexUnfinished() {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        INDEX_UNFINISHED,
+        null,
+        "Run the transaction again once `anabranch branch status` no longer says that it is building.");
+  }
+
+  public static boolean isIndexUnfinished(SqlException error) {
+    return error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+        && INDEX_UNFINISHED.equals(error.getMessage());
+  }
 
   /** Returns the error of a statement that was undone because one of its rows left the shard. */
   public static SqlException rowLeft() {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Operation;
@@ -14,12 +15,15 @@ import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.switching.Gates;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Serves reads as of a stamp. Once the stamp is fenced, what it shows can never change, so such a
@@ -49,7 +53,17 @@ public final class PastQueries {
     return term.confirm()
         .thenCompose(_ -> onSchema(request.database(), request.schemaVersion()))
         .thenCompose(_ -> preparedEnded(request))
-        .thenApply(_ -> new Stamp(term.stamps().current()));
+        .thenApply(_ -> new Stamp(term.stamps().current(), unfinishedIndexes(request)));
+  }
+
+  private Set<IndexId> unfinishedIndexes(ReadStamp request) {
+    if (request.only() != null || request.database().equals(DatabaseId.PRODUCTION)) {
+      return Set.of();
+    }
+    Database database = term.database(request.database());
+    return database.schema().tables().stream()
+        .flatMap(table -> database.unfinishedIndexes(table.id(), term.shard().store()).stream())
+        .collect(Collectors.toSet());
   }
 
   public CompletableFuture<Fenced> fence(Fence request) {

@@ -1,7 +1,9 @@
 package io.anabranch.shard.exec;
 
 import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
@@ -78,6 +80,12 @@ public final class Queries {
       View view,
       StoreReader store) {
     Statement statement = query.statement();
+    Operation.Source source = compiled.plan().source();
+    // The scan would find this out too, but by then other shards' rows may be with the client.
+    if (source.index() != null
+        && view.database().unfinishedIndexes(source.table(), store).contains(source.index())) {
+      throw StatementRequests.indexUnfinished();
+    }
     boolean misfits = view.database().hasMisfits(compiled.rules().table().id(), store);
     if ((transaction == null || transaction.staging().writes() == null)
         && statement.arguments().ranges().isEmpty()

@@ -19,6 +19,11 @@ record SnapshotWithScratch(Snapshot committed, Snapshot present, long ownScratch
   }
 
   @Override
+  public boolean isComplete(TreeId tree) {
+    return committed.isComplete(tree);
+  }
+
+  @Override
   public @Nullable Bytes meta(Bytes key) {
     return committed.meta(key);
   }

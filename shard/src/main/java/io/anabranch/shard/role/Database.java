@@ -1,5 +1,6 @@
 package io.anabranch.shard.role;
 
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
@@ -18,6 +19,11 @@ public interface Database {
   Schema schema();
 
   TableReader table(TableId table, StoreReader store);
+
+  /** Returns the indexes of a table that this replica is still building, and so cannot read. */
+  default Set<IndexId> unfinishedIndexes(TableId table, StoreReader store) {
+    return Set.of();
+  }
 
   /**
    * Returns the units of work of writing one row of a table: about one a tree, shadows included.

@@ -1,6 +1,7 @@
 package io.anabranch.shard.staging;
 
 import com.google.common.base.Suppliers;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
@@ -36,6 +37,11 @@ public record StagedDatabase(Database below, StagedWrites staged) implements Dat
   @Override
   public TableReader shadow(TableId table, StoreReader store) {
     return below.shadow(table, store);
+  }
+
+  @Override
+  public Set<IndexId> unfinishedIndexes(TableId table, StoreReader store) {
+    return below.unfinishedIndexes(table, store);
   }
 
   @Override

@@ -67,6 +67,11 @@ public final class Version {
       }
 
       @Override
+      public boolean isComplete(TreeId tree) {
+        return snapshot.isComplete(tree);
+      }
+
+      @Override
       public @Nullable Bytes meta(Bytes key) {
         return snapshot.meta(key);
       }

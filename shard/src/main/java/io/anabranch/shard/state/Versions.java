@@ -70,6 +70,11 @@ public final class Versions {
     return newest == null ? shardStamp : newest.version.firstStamp();
   }
 
+  /** Notes a change that no log entry made, such as a finished index, which the newest lacks. */
+  public void storeChanged() {
+    newestTakenAtIndex = -1;
+  }
+
   /** Notes that a gateway still reads at a stamp. */
   public void keep(long stamp) {
     Kept kept = showing(stamp);

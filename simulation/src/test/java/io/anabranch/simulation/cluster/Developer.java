@@ -29,6 +29,7 @@ final class Developer {
       ALTER TABLE entries ALTER COLUMN amount TYPE bigint, ADD COLUMN doubled bigint GENERATED ALWAYS AS (amount * 2) STORED;
       CREATE UNIQUE INDEX by_amount ON entries (account, amount, transfer);
       ALTER TABLE accounts ALTER COLUMN balance TYPE bigint, ADD COLUMN tier int NOT NULL DEFAULT 7;
+      CREATE INDEX by_tier ON accounts (tier, balance);
       ALTER TABLE labels ALTER COLUMN size TYPE smallint, ADD COLUMN colour text;
       ALTER TABLE seats ADD COLUMN aisle boolean;
       CREATE UNIQUE INDEX one_seat_each ON seats (flight, holder)\
@@ -101,6 +102,7 @@ final class Developer {
     }
     browse();
     alter();
+    readNewIndex();
     browse();
     if (reached.containsKey(BYSTANDER) && world.chance(0.5)) {
       whilePaused(BYSTANDER, this::merge);
@@ -202,6 +204,18 @@ final class Developer {
         director.sleep(Duration.ofMillis(100));
       }
     }
+  }
+
+  /** The index is built after its statement has returned, so this may have to wait for it. */
+  private void readNewIndex() {
+    var counts =
+        client.insist(
+            CHANGED,
+            sql ->
+                sql.run(
+                        "SELECT (SELECT count(*) FROM accounts WHERE tier = 7), (SELECT count(*) FROM accounts)")
+                    .getFirst());
+    world.check(counts.getFirst().equals(counts.getLast()), "a new index has every row", counts);
   }
 
   private void merge() {

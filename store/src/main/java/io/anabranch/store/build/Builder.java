@@ -68,7 +68,13 @@ public final class Builder {
     this.workers = workers;
     this.folder = folder;
     this.onEnd = onEnd;
+    ledger.measureBuildsWith(this::shareDone);
     pace = new Pace(workers.scheduler());
+  }
+
+  private double shareDone(Build build) {
+    BuildProgress progress = progress(build.members().getFirst().id());
+    return (double) progress.rowsDone() / Math.max(1, progress.rowsTotal());
   }
 
   public void onProgress(Runnable listener) {

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The store's committed state, and the only way to change it: one step at a time, on the loop. */
@@ -53,6 +54,7 @@ public final class Ledger {
   private volatile Shape shape;
   private Followers followers;
   private @Nullable Step open;
+  private ToDoubleFunction<Build> shareDone = _ -> 1;
 
   /** Opens a ledger whose steps keep at most about so many bytes of writes on the heap. Blocks. */
   public Ledger(Rocks rocks, long stepBytes, Listener listener) {
@@ -81,6 +83,11 @@ public final class Ledger {
     List<Long> changed = List.copyOf(changedBuilds);
     changedBuilds.clear();
     return changed;
+  }
+
+  /** Sets what tells how far a build is, from 0 to 1. One that has done little may start again. */
+  public void measureBuildsWith(ToDoubleFunction<Build> measure) {
+    shareDone = measure;
   }
 
   public Staging staging() {
@@ -312,7 +319,7 @@ public final class Ledger {
         write(appliedIndex);
         return;
       }
-      ShapeEditor editor = new ShapeEditor(writer, shape);
+      ShapeEditor editor = new ShapeEditor(writer, shape, shareDone);
       edit.accept(editor);
       ShapeDraft draft = editor.finish(heldBack);
       Shape next = draft.finish();

@@ -52,6 +52,12 @@ public final class Reading implements Snapshot {
   }
 
   @Override
+  public boolean isComplete(TreeId tree) {
+    Tree found = shape.tree(tree);
+    return found != null && found.spaces() != null;
+  }
+
+  @Override
   public @Nullable Bytes meta(Bytes key) {
     return read(Space.META, key);
   }

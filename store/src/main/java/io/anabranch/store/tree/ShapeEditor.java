@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,17 @@ final class ShapeEditor {
   /** Starting a build writes records, and a step holds up the loop, so the rest start later. */
   static final int MOST_STARTS = 64;
 
+  /** Bounds how often one build starts again to take in more trees. */
+  private static final int MOST_MEMBERS_TO_RESTART = 32;
+
+  /** About what a second pass over the rows costs, as a share of a whole build. */
+  private static final double SHARE_OF_A_PASS = 0.5;
+
+  /** About what a scan that writes nothing costs. */
+  private static final double SHARE_OF_A_SCAN = 0.1;
+
   private final Writer writer;
+  private final ToDoubleFunction<Build> shareDone;
   private final Shape old;
   private final ShapeDraft draft;
   private final Set<TreeId> adopted = new HashSet<>();
@@ -36,7 +47,8 @@ final class ShapeEditor {
   /** The trees whose builds may be able to start after this edit. */
   private final Set<TreeId> candidates = new LinkedHashSet<>();
 
-  ShapeEditor(Writer writer, Shape old) {
+  ShapeEditor(Writer writer, Shape old, ToDoubleFunction<Build> shareDone) {
+    this.shareDone = shareDone;
     this.writer = writer;
     this.old = old;
     draft = new ShapeDraft(old);
@@ -51,9 +63,17 @@ final class ShapeEditor {
     }
     forest.trees().forEach((id, definition) -> define(id, definition, forest, staging));
     draft.trees().keySet().forEach(this::isCurrent);
-    draft.builds().values().stream().filter(this::isObsolete).forEach(this::abandon);
+    draft.builds().values().stream()
+        .filter(build -> isObsolete(build) || restartsForNewTrees(build))
+        .forEach(this::abandon);
 
     reviewAll();
+    for (Build build : draft.builds().values()) {
+      if (makesWayForScan(build)) {
+        abandon(build);
+        build.members().forEach(member -> candidates.remove(member.id()));
+      }
+    }
     completeEmpty(derived -> derived.at() == null);
     old.forest().freezes().keySet().stream()
         .filter(id -> !forest.freezes().containsKey(id))
@@ -158,6 +178,53 @@ final class ShapeEditor {
     return build.live() && !build.layout().equals(tree(build.source()).layout());
   }
 
+  /**
+   * Reading the rows again for each new index costs more than starting a young build over with all
+   * of them. A rule or a unique index beside the build stays apart, since a switch waits for it.
+   */
+  private boolean restartsForNewTrees(Build build) {
+    boolean newChild =
+        build.members().stream()
+            .flatMap(member -> newChildrenOf(member.id()))
+            .anyMatch(child -> !(child instanceof TreeDef.Rows));
+    boolean newSibling =
+        build.live()
+            && build.members().stream()
+                .map(Build.Member::definition)
+                .allMatch(ShapeEditor::isPlainIndex)
+            && newChildrenOf(build.source()).findAny().isPresent()
+            && newChildrenOf(build.source()).allMatch(ShapeEditor::isPlainIndex);
+    return (newChild || newSibling)
+        && !build.loaded()
+        && build.members().size() < MOST_MEMBERS_TO_RESTART
+        && shareDone.applyAsDouble(build) < SHARE_OF_A_PASS;
+  }
+
+  /**
+   * A statement waits for a new rule, and will then add to the build beside it. So a build that has
+   * barely begun leaves the processors to that scan, and starts again when it ends.
+   */
+  private boolean makesWayForScan(Build build) {
+    return build.live()
+        && !build.loaded()
+        && build.childrenOf(build.source()).stream()
+            .noneMatch(head -> head.definition() instanceof TreeDef.Rule)
+        && newChildrenOf(build.source()).findAny().isPresent()
+        && newChildrenOf(build.source()).allMatch(TreeDef.Rule.class::isInstance)
+        && sourceTally(build.members().getFirst().definition()).count() > 0
+        && shareDone.applyAsDouble(build) < SHARE_OF_A_SCAN;
+  }
+
+  private Stream<TreeDef> newChildrenOf(TreeId parent) {
+    return draft.outline().childrenOf(parent).stream()
+        .filter(child -> old.tree(child) == null)
+        .map(child -> tree(child).definition());
+  }
+
+  private static boolean isPlainIndex(TreeDef definition) {
+    return definition instanceof TreeDef.Entries entries && !entries.unique();
+  }
+
   private void freeze(FreezeId id, Set<TreeId> wanted) {
     Freeze present = draft.freezes().get(id);
     if (present != null && present.trees().keySet().equals(wanted)) {
@@ -203,6 +270,8 @@ final class ShapeEditor {
 
   void complete(Build build, Effort effort) {
     draft.putBuild(build.id(), null);
+    // Another build of the same rows may have made way for this one.
+    candidates.addAll(draft.outline().childrenOf(build.source()));
     for (Build.Member member : build.members()) {
       draft.putTree(
           member.id(), new Tree(member.definition(), build.spaces().get(member.id()), false));
