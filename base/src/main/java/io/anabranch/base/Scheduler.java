@@ -22,15 +22,6 @@ public interface Scheduler {
   /** Returns what all of this node's background work asks for processor and disk. */
   Budget budget();
 
-  /**
-   * Returns how many processors background work could just now have added without delaying writes.
-   * It is negative on a machine that is too busy already.
-   */
-  double spareProcessors();
-
-  /** Returns the most of its time that a background thread should work: 1, unless writes stall. */
-  double backgroundShare();
-
   /** Starts a loop. A task that throws has broken an invariant and stops the process. */
   Loop loop(String name);
 

@@ -2,6 +2,8 @@ package io.anabranch.base;
 
 import com.google.common.base.Suppliers;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.IdleProcessors;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -32,7 +34,11 @@ public final class SystemScheduler implements Scheduler {
           Thread.ofPlatform().daemon().name("offload-", 0).factory());
 
   private final Supplier<Budget> budget =
-      Suppliers.memoize(() -> Budget.start(this, Runtime.getRuntime().availableProcessors()));
+      Suppliers.memoize(() ->
+          Budget.start(
+              this,
+              Runtime.getRuntime().availableProcessors(),
+              new IdleProcessors(Path.of("/proc"))));
 
   public SystemScheduler() {
     pool.allowCoreThreadTimeOut(true);
@@ -62,16 +68,6 @@ public final class SystemScheduler implements Scheduler {
   @Override
   public Budget budget() {
     return budget.get();
-  }
-
-  @Override
-  public double spareProcessors() {
-    return Processors.spare();
-  }
-
-  @Override
-  public double backgroundShare() {
-    return Processors.backgroundShare();
   }
 
   @Override

@@ -33,6 +33,7 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     Scheduler scheduler = node.scheduler();
     Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
+    SharedMachine.connect(node);
     var starting =
         Placement.shardsOn(node.config(), node.topology()).stream()
             .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.NodeKind;
 import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.StateMachine;
@@ -221,7 +222,7 @@ final class ShardMachine implements StateMachine<Long> {
   @Override
   public void verify(Path checkpoint) {
     try {
-      Storage.verify(checkpoint);
+      Storage.verify(checkpoint, replica.scheduler().budget(), Priority.AWAITED);
     } catch (StoreException e) {
       throw forRaft(e);
     }

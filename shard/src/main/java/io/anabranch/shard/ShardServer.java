@@ -156,9 +156,9 @@ public final class ShardServer implements AutoCloseable {
     registrations.add(
         transport.receive(
             group,
-            PeerRequests.Pressure.class,
+            PeerRequests.WriteTimes.class,
             peers,
-            (_, pressure) -> loop.execute(() -> replica.store().reportPressure(pressure.ratio()))));
+            (_, times) -> replica.scheduler().budget().wrote(times.nanos(), times.undisturbed())));
   }
 
   private CompletableFuture<PeerRequests.Digests> digestsAt(long index) {

@@ -147,19 +147,9 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public Budget budget() {
     if (budget == null) {
-      budget = Budget.start(this, PROCESSORS);
+      budget = Budget.start(this, PROCESSORS, world.random()::nextDouble);
     }
     return budget;
-  }
-
-  @Override
-  public double spareProcessors() {
-    return world.random().nextDouble(-1, 1);
-  }
-
-  @Override
-  public double backgroundShare() {
-    return 1;
   }
 
   @Override

@@ -31,8 +31,6 @@ final class RocksDonor implements Store.Donor {
     this.target = target;
     this.staging = staging;
     this.scratch = scratch;
-    // Every replica takes these same files, so none would have a good copy of a bad block.
-    Storage.verify(checkpoint);
     Path copy = Folders.create(scratch.resolve("copy"));
     for (Path file : Folders.list(checkpoint)) {
       Path to = copy.resolve(file.getFileName());

@@ -4,8 +4,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
-import io.anabranch.base.Scheduler;
-import io.anabranch.base.SpareRate;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
@@ -53,7 +51,6 @@ final class RocksStore implements Store, Ledger.Listener {
   private final Sweeper sweeper;
   private final AtomicLong donorCount = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
-  private final AtomicLong flushedAt;
   private final AtomicBoolean flushing = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile long freedLogBytes;
@@ -68,7 +65,6 @@ final class RocksStore implements Store, Ledger.Listener {
     this.rocks = rocks;
     this.shardLoop = shardLoop;
     this.folder = folder;
-    flushedAt = new AtomicLong(storage.workers().scheduler().nanos());
     donors = folder.resolve("donors");
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
@@ -86,18 +82,10 @@ final class RocksStore implements Store, Ledger.Listener {
     });
     Folders.delete(rehearsalFolder());
     rehearseIfLarge();
-    if (!storage.tuning().repeatable()) {
-      followLoad();
-    }
   }
 
-  /** Goes on until the database is closed. */
-  private void followLoad() {
-    Scheduler scheduler = storage.workers().scheduler();
-    rocks.ifOpen(() -> {
-      rocks.throttle().followLoad(scheduler.spareProcessors());
-      scheduler.after(SpareRate.STEP).thenRun(this::followLoad);
-    });
+  Rocks rocks() {
+    return rocks;
   }
 
   private Path rehearsalFolder() {
@@ -216,19 +204,13 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   private void flushBy(Runnable flush) {
-    paceCompaction();
+    unflushedBytes.set(0);
     ChangeLog log = ledger.header().log();
     freedLogBytes = log.trimmedBytes();
-    rocks.paceDeletion();
     flush.run();
     // Only now can no restart come back to a log that holds them.
     rocks.deleteFiles(Space.LOG, log.trimmed());
-  }
-
-  private void paceCompaction() {
-    long now = storage.workers().scheduler().nanos();
-    long nanos = Math.max(1, now - flushedAt.getAndSet(now));
-    rocks.paceCompaction(unflushedBytes.getAndSet(0) * 1e9 / nanos);
+    rocks.survey();
   }
 
   @Override
@@ -311,11 +293,6 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
-  public void reportPressure(double ratio) {
-    builder.reportPressure(ratio);
-  }
-
-  @Override
   public long diskBytes(TreeId id) {
     Tree tree = ledger.shape().tree(id);
     return tree == null || tree.spaces() == null
@@ -345,7 +322,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public long checkpoint(Path target) {
-    paceCompaction();
+    unflushedBytes.set(0);
     rocks.checkpoint(target);
     return indexOf(target);
   }
@@ -368,7 +345,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public Map<Bytes, Bytes> export(Path target, List<Bytes> metaKeys) {
-    paceCompaction();
+    unflushedBytes.set(0);
     rocks.checkpoint(target);
     if (UndoLog.isOpenIn(target, storage.tuning())) {
       Folders.delete(target);
@@ -380,6 +357,8 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public Donor openDonor(Path checkpoint) {
+    // Every replica takes these same files, so none would have a good copy of a bad block.
+    Storage.verify(checkpoint, storage.workers().scheduler().budget(), builder.priority());
     Path scratch = donors.resolve(Long.toString(donorCount.incrementAndGet()));
     return Failures.call(
         () -> new RocksDonor(rocks, ledger.staging(), storage.tuning(), checkpoint, scratch));

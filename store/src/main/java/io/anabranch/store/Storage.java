@@ -1,8 +1,12 @@
 package io.anabranch.store;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Cost;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.store.build.Threads;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Checksums;
@@ -11,6 +15,7 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.sst.TableCheck;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,9 +61,8 @@ public final class Storage implements AutoCloseable {
    * flushing), and a quarter for sorts. Sorts use the Java heap, and at most a quarter of it.
    */
   public static Storage start(long memoryBytes, Scheduler scheduler) {
-    // Half of the processors stay free, so that a write's threads seldom wake to a busy one. A
-    // second builder works while the first waits for the disk.
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, MOST_BUILDERS);
+    // The budget decides how many work at once. One more works while another waits for the disk.
+    int count = Math.min(Runtime.getRuntime().availableProcessors() + 1, MOST_BUILDERS);
     Threads threads = new Threads(count);
     // A sorter's arrays double as they grow, so they may take twice what they hold.
     long sortBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / count / 2;
@@ -68,14 +72,26 @@ public final class Storage implements AutoCloseable {
     Workers workers =
         new Workers(
             scheduler,
-            threads::build,
+            threads,
             threads::chore,
             count,
             Math.clamp(sortBytes, (int) MIB, (int) (64 * MIB)),
             SMALL_ROWS,
             16 * MIB,
             Folders::freeBytes);
-    return new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, threads::close);
+    var storage = new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, threads::close);
+    storage.followBudget();
+    return storage;
+  }
+
+  /** Goes on until this storage is closed. */
+  private void followBudget() {
+    Scheduler scheduler = workers.scheduler();
+    if (tuning
+        .throttle()
+        .step(scheduler.budget(), stores.stream().map(RocksStore::rocks).toList())) {
+      scheduler.after(Budget.STEP).thenRun(this::followBudget);
+    }
   }
 
   /**
@@ -90,7 +106,7 @@ public final class Storage implements AutoCloseable {
     Workers workers =
         new Workers(
             scheduler,
-            scheduler::offload,
+            Workers.Builders.offloadingTo(scheduler),
             scheduler::offload,
             2,
             (int) (2 * KIB),
@@ -118,12 +134,19 @@ public final class Storage implements AutoCloseable {
   }
 
   /**
-   * Reads every block of a {@link Store#checkpoint}, and changes nothing. Blocks. Any thread.
+   * Reads every block of a {@link Store#checkpoint}, a file at a time as the budget allows, and
+   * changes nothing. Blocks. Any thread.
    *
    * @throws StoreException if one is damaged
    */
-  public static void verify(Path checkpoint) {
-    Checksums.verify(checkpoint, TableCheck::verify);
+  public static void verify(Path checkpoint, Budget budget, Priority priority) {
+    Checksums.verify(
+        checkpoint,
+        table -> {
+          Duration wait = budget.spend(priority, Cost.CHECK, table.toFile().length());
+          Uninterruptibles.sleepUninterruptibly(wait);
+          TableCheck.verify(table);
+        });
   }
 
   Tuning tuning() {

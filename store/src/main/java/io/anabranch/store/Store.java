@@ -44,9 +44,6 @@ public interface Store extends StoreReader, AutoCloseable {
    */
   void prioritizeBuilds(Priority priority);
 
-  /** Tells the builder how write latency compares with its usual value, so that it can yield. */
-  void reportPressure(double ratio);
-
   /** Returns whether every tree is built and all unused disk is freed. Any thread. */
   boolean settled();
 

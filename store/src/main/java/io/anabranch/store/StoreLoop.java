@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Loop;
+import io.anabranch.base.SqlException;
 import io.anabranch.store.rocks.Rocks;
 import java.time.Duration;
 import java.util.Queue;
@@ -46,6 +47,11 @@ final class StoreLoop implements Loop {
       rocks.ifOpen(steps.remove());
     } catch (StoreException e) {
       LOG.error("The store could not write", e);
+    } catch (SqlException e) {
+      // Closing refuses new views before it waits for the step that is under way.
+      if (!rocks.viewGate().isShut()) {
+        throw e;
+      }
     }
     if (waiting.decrementAndGet() > 0) {
       loop.execute(this::runOne);

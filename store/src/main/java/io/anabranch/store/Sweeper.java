@@ -145,7 +145,7 @@ final class Sweeper {
       deleteOrphans();
     }
     workers.runChore(rocks.families()::joinSmallFiles);
-    workers.runChore(rocks::paceDeletion);
+    workers.runChore(rocks::survey);
     return true;
   }
 

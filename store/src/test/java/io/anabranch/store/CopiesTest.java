@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.store.rocks.Failures;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -171,7 +172,7 @@ class CopiesTest {
 
   private static boolean passes(Path copy) {
     try {
-      Storage.verify(copy);
+      Storage.verify(copy, Replica.SCHEDULER.budget(), Priority.AWAITED);
       return true;
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.DAMAGED) {

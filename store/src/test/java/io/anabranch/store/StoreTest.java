@@ -7,6 +7,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
@@ -522,7 +523,7 @@ class StoreTest {
     Path checkpoint = folder.resolve("checkpoint");
     replica.store.checkpoint(checkpoint);
     Map<Path, Long> before = sizes(checkpoint);
-    Storage.verify(checkpoint);
+    Storage.verify(checkpoint, Replica.SCHEDULER.budget(), Priority.AWAITED);
     assertThat(sizes(checkpoint)).isEqualTo(before);
 
     List<Path> files = new ArrayList<>(tables(checkpoint));
@@ -531,7 +532,10 @@ class StoreTest {
     for (Path file : files) {
       byte[] sound = Files.readAllBytes(file);
       damage(file);
-      assertThatThrownBy(() -> Storage.verify(checkpoint), "%s", file)
+      assertThatThrownBy(
+              () -> Storage.verify(checkpoint, Replica.SCHEDULER.budget(), Priority.AWAITED),
+              "%s",
+              file)
           .matches(StoreException::isDamage);
       Files.write(file, sound);
     }

@@ -2,40 +2,112 @@ package io.anabranch.base.budget;
 
 import io.anabranch.base.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleSupplier;
 
 /**
- * The processor and disk that a node grants to all of its background work. Work pays as it goes, in
- * pieces of at most about a megabyte, and waits as long as it is told. Any thread.
+ * The processor and disk that a node grants to all of its background work, counted in processors.
+ * Work pays as it goes, in pieces of at most about a megabyte, and waits as long as it is told.
+ * Beside production's writes the grant follows the harm that they feel. Without them it is the
+ * whole machine. Any thread.
  */
 public final class Budget {
-  private static final Duration STEP = Duration.ofMillis(100);
+  /** How often the grants change. */
+  public static final Duration STEP = Duration.ofMillis(100);
+
+  /**
+   * While there are writes, the budget wakes about this often to see how late it wakes. Naps of one
+   * length would fall into step with a quota's period, and miss its stalls.
+   */
+  private static final long NAP_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** A timer alone can be nearly this late. */
+  private static final long LEAST_STALL_NANOS = Duration.ofMillis(3).toNanos();
+
+  /**
+   * A client's p99 may grow by a quarter, and a commit, which is all that a shard can time, is at
+   * most about half of it.
+   */
+  private static final double SLACK_OF_A_COMMIT = 0.5;
+
+  /** For a node that hears only of its neighbors' writes. */
+  private static final long LEAST_SLACK_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** The kernel counts idle time in hundredths of a second, so one step's share is rough. */
+  private static final double WEIGHT_OF_AN_IDLE_SHARE = 0.4;
+
+  private static final int MOST_WRITES_OF_A_STALL = 1000;
+  private static final long WRITES_REMEMBERED_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** How long the effects of background work outlast it, with the reports of them. */
+  private static final long CALM_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final int STEPS_A_SECOND = 10;
 
   /** A timer costs more than so short a wait would save. The time is still owed. */
   private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
-  private final Scheduler scheduler;
-  private final int processors;
-  private final Shares shares;
-  private long steppedAt;
-
-  private Budget(Scheduler scheduler, int processors) {
-    this.scheduler = scheduler;
-    this.processors = processors;
-    steppedAt = scheduler.nanos();
-    shares = new Shares(processors, steppedAt);
+  /** Hears of the writes of each step that had any, and how many this machine made slow. */
+  public interface WriteListener {
+    void wrote(int all, int slow);
   }
 
-  /** Starts a budget that lasts as long as the scheduler's timers. Only for schedulers. */
-  public static Budget start(Scheduler scheduler, int processors) {
-    var budget = new Budget(scheduler, processors);
-    scheduler.after(STEP).thenRun(budget::step);
+  private final Scheduler scheduler;
+  private final int processors;
+  private final DoubleSupplier idleProcessors;
+  private final Shares shares;
+  private final Allowance allowance;
+  private final Tail writes = new Tail();
+  private final Tail syncs = new Tail();
+  private final Tail wakeUps = new Tail();
+  private final AtomicReference<Tail.Count> neighborWrites = new AtomicReference<>(Tail.Count.NONE);
+  private volatile WriteListener listener = (_, _) -> {};
+  private volatile long writtenAt;
+  private volatile Tail.Beside beside = Tail.Beside.NOTHING;
+  private volatile double granted;
+
+  // The rest belongs to the chain of timers.
+  private long steppedAt;
+  private long workedAt;
+  private long aboveFloorAt;
+  private double writesPerSecond;
+  private double idleShare = 1;
+  private int writesImputed;
+
+  private Budget(Scheduler scheduler, int processors, DoubleSupplier idleProcessors) {
+    this.scheduler = scheduler;
+    this.processors = processors;
+    this.idleProcessors = idleProcessors;
+    granted = processors;
+    steppedAt = scheduler.nanos();
+    writtenAt = steppedAt - WRITES_REMEMBERED_NANOS;
+    workedAt = steppedAt - CALM_NANOS;
+    aboveFloorAt = steppedAt;
+    shares = new Shares(processors, steppedAt);
+    allowance = new Allowance(processors);
+  }
+
+  /**
+   * Starts a budget that lasts as long as the scheduler's timers. Only for schedulers.
+   *
+   * @param idleProcessors gives their idle share since it was last asked
+   */
+  public static Budget start(Scheduler scheduler, int processors, DoubleSupplier idleProcessors) {
+    var budget = new Budget(scheduler, processors, idleProcessors);
+    budget.nap();
     return budget;
   }
 
   /** Pays for some bytes, and returns how long to wait before the next. */
   public Duration spend(Priority priority, Cost cost, long bytes) {
-    long wait = shares.spend(priority, cost.nanos(bytes), scheduler.nanos());
+    return spendTime(priority, cost.nanos(bytes));
+  }
+
+  /** Pays for processor time that was used, and returns how long to rest. It takes no lock. */
+  public Duration spendTime(Priority priority, long processorNanos) {
+    long wait = shares.spend(priority, processorNanos, scheduler.nanos());
     return wait < SHORTEST_WAIT_NANOS ? Duration.ZERO : Duration.ofNanos(wait);
   }
 
@@ -45,11 +117,136 @@ public final class Budget {
     return wait.isZero() ? CompletableFuture.completedFuture(null) : scheduler.after(wait);
   }
 
-  private void step() {
+  /**
+   * For work that keeps to a rate by itself, once in each {@link #STEP}: counts the bytes since the
+   * last call, and returns the bytes a second until the next.
+   */
+  public long meter(Priority priority, Cost cost, long bytes) {
+    shares.count(priority, cost.nanos(bytes));
+    return cost.bytesPerSecond(shares.granted(priority));
+  }
+
+  /**
+   * Hears how long some of production's writes took, on a shard that has a replica here.
+   *
+   * @param undisturbed whether no other replica of that shard may have been building
+   */
+  public void wrote(List<Long> nanos, boolean undisturbed) {
+    writtenAt = scheduler.nanos();
+    Tail.Beside state = beside == Tail.Beside.NOTHING && !undisturbed ? Tail.Beside.WORK : beside;
+    nanos.forEach(took -> writes.record(took, state));
+  }
+
+  public void onWrites(WriteListener listener) {
+    this.listener = listener;
+  }
+
+  /** Hears what another node on this machine has told its {@link WriteListener}. */
+  public void neighborWrote(int all, int slow) {
+    writtenAt = scheduler.nanos();
+    neighborWrites.accumulateAndGet(new Tail.Count(all, slow), Tail.Count::plus);
+  }
+
+  /** Hears how long a small append to a log took, from asking for it until it was known synced. */
+  public void synced(long nanos) {
+    syncs.record(nanos, beside);
+  }
+
+  /** Returns the processors that background work may use just now, floors aside. */
+  public double processorsGranted() {
+    return granted;
+  }
+
+  private boolean hasWrites(long now) {
+    return now - writtenAt < WRITES_REMEMBERED_NANOS;
+  }
+
+  private void nap() {
+    long start = scheduler.nanos();
+    Duration length =
+        hasWrites(start)
+            ? Duration.ofNanos(NAP_NANOS / 2 + scheduler.random().nextLong(NAP_NANOS))
+            : STEP;
+    scheduler.after(length).thenRun(() -> woke(start + length.toNanos()));
+  }
+
+  private void woke(long due) {
     long now = scheduler.nanos();
-    shares.measure(Math.max(1, now - steppedAt));
+    if (hasWrites(now)) {
+      wakeUps.record(now - due, beside);
+      imputeWrites(now - due);
+    }
+    if (now - steppedAt >= STEP.toNanos()) {
+      step(now);
+    }
+    nap();
+  }
+
+  /**
+   * While a process stands still, as when its quota is used up, writes wait in its sockets, where
+   * nothing times them. A nap stands for the writes that came during it, and those that came later
+   * waited less.
+   */
+  private void imputeWrites(long lateNanos) {
+    if (lateNanos < LEAST_STALL_NANOS) {
+      return;
+    }
+    long span = NAP_NANOS + lateNanos - LEAST_STALL_NANOS;
+    int count = (int) Math.min(span * writesPerSecond / 1e9, MOST_WRITES_OF_A_STALL);
+    for (int i = 0; i < count; i++) {
+      writes.record(Math.min(lateNanos, LEAST_STALL_NANOS + span * i / count), beside);
+    }
+    writesImputed += count;
+  }
+
+  private void step(long now) {
+    long length = now - steppedAt;
     steppedAt = now;
-    shares.divide(processors);
-    scheduler.after(STEP).thenRun(this::step);
+    double used = shares.measure(length);
+    boolean guarding = hasWrites(now);
+    if (guarding && used > 0) {
+      idleShare += WEIGHT_OF_AN_IDLE_SHARE * (idleProcessors.getAsDouble() - idleShare);
+    }
+    // A wait on this machine is slow if it alone would use up what a write may lose.
+    long slack = Math.max(LEAST_SLACK_NANOS, (long) (writes.usualNanos() * SLACK_OF_A_COMMIT));
+    Tail.Count written = endWrites(now, length, slack);
+    allowance.step(
+        new Allowance.Step(
+            written,
+            neighborWrites.getAndSet(Tail.Count.NONE),
+            wakeUps.endStep(now, slack),
+            syncs.endStep(now, slack),
+            idleShare,
+            guarding ? used : 0,
+            shares.isUsed(Priority.AWAITED)));
+    if (written.all() > 0) {
+      listener.wrote(written.all(), allowance.blamedHere(written).slow());
+    }
+    double total = guarding ? allowance.processors() : processors;
+    shares.divide(total, !guarding);
+    granted = total;
+    noteWork(used, now);
+  }
+
+  private Tail.Count endWrites(long now, long stepNanos, long slackNanos) {
+    Tail.Count own = writes.endStep(now, slackNanos);
+    writesPerSecond +=
+        ((own.all() - writesImputed) * 1e9 / stepNanos - writesPerSecond) / STEPS_A_SECOND;
+    writesImputed = 0;
+    return own;
+  }
+
+  private void noteWork(double used, long now) {
+    if (used > Shares.floor(Priority.HOUSEKEEPING) / 2) {
+      workedAt = now;
+    }
+    if (!allowance.heldBesideIdleProcessors(idleShare)) {
+      aboveFloorAt = now;
+    }
+    if (now - workedAt >= CALM_NANOS) {
+      beside = Tail.Beside.NOTHING;
+    } else {
+      beside = now - aboveFloorAt >= CALM_NANOS ? Tail.Beside.FLOOR : Tail.Beside.WORK;
+    }
   }
 }

@@ -16,7 +16,7 @@ public enum Cost {
   REWRITE(32 << 20),
 
   /** Freeing a file's blocks, which goes through the journal and often on to the device. */
-  DELETE(256 << 20);
+  DELETE(64 << 20);
 
   private final double bytesPerProcessorSecond;
 

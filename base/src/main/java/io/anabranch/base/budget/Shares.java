@@ -11,10 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * its share. Spending takes no lock, since a thread of low priority could hold it for long.
  */
 final class Shares {
-  /** What a priority gets in any case, since the harm may be someone else's doing. */
-  private static final Map<Priority, Double> FLOORS =
-      Map.of(Priority.AWAITED, 0.25, Priority.BEHIND, 0.1, Priority.HOUSEKEEPING, 0.1);
-
   /**
    * A priority keeps this many times what it used from those below it. With only what it used, it
    * could never win back the processors that they had taken.
@@ -23,6 +19,8 @@ final class Shares {
 
   /** Work is paid for after it is done, so this much of the past counts in its favour. */
   private static final long CREDIT_NANOS = Duration.ofMillis(4).toNanos();
+
+  private static final double UNBOUNDED = 1024;
 
   private static final class Share {
     final AtomicLong paidAt = new AtomicLong();
@@ -39,7 +37,7 @@ final class Shares {
       share.paidAt.set(now - CREDIT_NANOS);
       shares.put(priority, share);
     }
-    divide(allowance);
+    divide(allowance, true);
   }
 
   /** Returns the nanoseconds until the work, and all before it at its priority, is paid for. */
@@ -52,19 +50,48 @@ final class Shares {
         - now;
   }
 
-  /** Ends a step, and notes how many processors each priority used in it. */
-  void measure(long stepNanos) {
-    shares
-        .values()
-        .forEach(share -> share.used = (double) share.spentNanos.getAndSet(0) / stepNanos);
+  /** Counts work that keeps to its share by itself. */
+  void count(Priority priority, long workNanos) {
+    of(priority).spentNanos.addAndGet(workNanos);
   }
 
-  void divide(double allowance) {
-    double left = allowance;
+  /** Returns whether a priority had work in the last step. */
+  boolean isUsed(Priority priority) {
+    return of(priority).used > 0;
+  }
+
+  double granted(Priority priority) {
+    return of(priority).granted;
+  }
+
+  /** Returns what a priority gets in any case, since the harm may be someone else's doing. */
+  static double floor(Priority priority) {
+    return switch (priority) {
+      case AWAITED -> 0.25;
+      case BEHIND, HOUSEKEEPING -> 0.1;
+    };
+  }
+
+  /** Ends a step, and returns the processors that were used in it. */
+  double measure(long stepNanos) {
+    double used = 0;
+    for (Share share : shares.values()) {
+      share.used = (double) share.spentNanos.getAndSet(0) / stepNanos;
+      used += share.used;
+    }
+    return used;
+  }
+
+  /** With {@code flatOut}, work that somebody will wait for is bounded only by work above it. */
+  void divide(double allowance, boolean flatOut) {
+    double claimed = 0;
     for (Priority priority : Priority.values()) {
       Share share = of(priority);
-      share.granted = Math.max(Objects.requireNonNull(FLOORS.get(priority)), left);
-      left -= HEADROOM * share.used;
+      share.granted =
+          flatOut && claimed == 0 && priority != Priority.HOUSEKEEPING
+              ? UNBOUNDED
+              : Math.max(floor(priority), allowance - claimed);
+      claimed += HEADROOM * share.used;
     }
   }
 

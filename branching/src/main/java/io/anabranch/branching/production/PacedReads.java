@@ -1,9 +1,9 @@
 package io.anabranch.branching.production;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Cost;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
-import io.anabranch.net.files.LendingPace;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -14,20 +14,17 @@ import java.util.function.ToLongFunction;
  * writes leave room for. Any thread.
  */
 final class PacedReads {
-  private static final long LEAST_BYTES_PER_SECOND = 32 << 20;
   private static final int MOST_WAITING = 64;
 
   /** A read that finds little has still paid for its seeks. */
   private static final int LEAST_BYTES_CHARGED = 64 << 10;
 
   private final Scheduler scheduler;
-  private final LendingPace pace;
   private final Semaphore places = new Semaphore(MOST_WAITING);
   private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
 
   PacedReads(Scheduler scheduler) {
     this.scheduler = scheduler;
-    pace = new LendingPace(LEAST_BYTES_PER_SECOND, scheduler.nanos());
   }
 
   /** Queues a read that blocks, or refuses it at once if too many are waiting. */
@@ -45,8 +42,8 @@ final class PacedReads {
   }
 
   private CompletableFuture<?> rest(long bytes) {
-    int charged = Math.clamp(bytes, LEAST_BYTES_CHARGED, Integer.MAX_VALUE);
-    Duration wait = pace.reserve(charged, scheduler.nanos(), scheduler.spareProcessors());
-    return wait.isZero() ? CompletableFuture.completedFuture(null) : scheduler.after(wait);
+    return scheduler
+        .budget()
+        .admit(Priority.AWAITED, Cost.COPY, Math.max(bytes, LEAST_BYTES_CHARGED));
   }
 }

@@ -2,6 +2,8 @@ package io.anabranch.net.files;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Cost;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -13,7 +15,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,15 +27,12 @@ import java.util.function.LongConsumer;
 public final class FileTransfer {
   /** Why files are served. Each purpose has its own folders and its own readers. */
   public enum Purpose {
-    /** Gets more of a busy machine than a seed, since its group is short of a replica. */
-    SNAPSHOT(1 << 20, 32 << 20),
-    SEED(2 << 20, 13 << 20);
+    SNAPSHOT(1 << 20),
+    SEED(2 << 20);
 
     private final int groupOffset;
-    private final long leastBytesPerSecond;
 
-    Purpose(int groupOffset, long leastBytesPerSecond) {
-      this.leastBytesPerSecond = leastBytesPerSecond;
+    Purpose(int groupOffset) {
       this.groupOffset = groupOffset;
     }
   }
@@ -53,13 +51,11 @@ public final class FileTransfer {
 
   private final Transport transport;
   private final Scheduler scheduler;
-  private final Purpose purpose;
   private final int group;
 
   public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
     this.transport = transport;
     this.scheduler = scheduler;
-    this.purpose = purpose;
     this.group = purpose.groupOffset + group;
   }
 
@@ -77,7 +73,6 @@ public final class FileTransfer {
   /** Like {@link #serve}, but only as fast as the machine's own writes leave room for. */
   public Transport.Registration lend(
       Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
-    var pace = new LendingPace(purpose.leastBytesPerSecond, scheduler.nanos());
     var places = new Semaphore(MOST_PIECES_WAITING);
     return transport.serve(
         group,
@@ -88,12 +83,11 @@ public final class FileTransfer {
             throw new CallException.NotDelivered("too many pieces are waiting to be read");
           }
           int charged = Math.max(read.length(), LEAST_BYTES_CHARGED);
-          Duration wait = pace.reserve(charged, scheduler.nanos(), scheduler.spareProcessors());
-          CompletableFuture<Bytes> piece =
-              wait.isZero()
-                  ? answer(read, folders)
-                  : scheduler.after(wait).thenCompose(_ -> answer(read, folders));
-          return piece.whenComplete((_, _) -> places.release());
+          return scheduler
+              .budget()
+              .admit(Priority.AWAITED, Cost.COPY, charged)
+              .thenCompose(_ -> answer(read, folders))
+              .whenComplete((_, _) -> places.release());
         });
   }
 

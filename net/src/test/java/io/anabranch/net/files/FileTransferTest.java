@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Cost;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -89,22 +92,29 @@ class FileTransferTest {
 
   @Test
   void aBusyLenderHoldsItsPiecesBack() {
+    // Beside writes, a machine of one processor starts by granting half of it, or 64 MiB a second.
+    Budget spent = Budget.start(scheduler, 1, () -> 1);
+    spent.wrote(List.of(1L), true);
+    while (spent.processorsGranted() == 1) {
+      scheduler.sleep(Budget.STEP);
+    }
     var busy =
         (Scheduler)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Scheduler.class},
                 (_, method, arguments) ->
-                    method.getName().equals("spareProcessors")
-                        ? (Object) (-1.0)
+                    method.getName().equals("budget")
+                        ? spent
                         : method.invoke(scheduler, arguments));
     var lender = new NodeId("lender");
     new FileTransfer(
             network.join(lender, NodeKind.PRODUCTION_SHARD), busy, FileTransfer.Purpose.SEED, 0)
         .lend(Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original));
     long start = scheduler.nanos();
+    spent.spend(Priority.AWAITED, Cost.COPY, 80 << 20);
     fetch("a", lender);
-    // 20 MiB at 13 MiB a second.
+    // 20 MiB of its own, behind 80 of other work.
     assertThat(Duration.ofNanos(scheduler.nanos() - start)).isGreaterThan(Duration.ofMillis(1400));
     assertCopied();
   }

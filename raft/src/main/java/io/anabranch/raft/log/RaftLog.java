@@ -32,6 +32,9 @@ public final class RaftLog {
   private static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration HUNG = Duration.ofSeconds(1);
 
+  /** The time of a larger batch tells more of its size than of the disk's other work. */
+  private static final int SMALL_BATCH_BYTES = 64 << 10;
+
   private sealed interface Change {}
 
   private record Save(Ballot ballot) implements Change {}
@@ -209,6 +212,7 @@ public final class RaftLog {
       batch.startNanos = scheduler.nanos();
       gathering = new Batch();
       writing = batch;
+      batch.startNanos = scheduler.nanos();
       diskLoop.execute(() -> persist(batch));
     }
   }
@@ -245,6 +249,9 @@ public final class RaftLog {
   }
 
   private void persisted(Batch batch, List<Segments.Extent> written) {
+    if (batch.bytes <= SMALL_BATCH_BYTES) {
+      scheduler.budget().synced(scheduler.nanos() - batch.startNanos);
+    }
     failure = null;
     syncNanos = OptionalLong.of(scheduler.nanos() - batch.startNanos);
     extents = written;

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Applier;
@@ -34,15 +35,15 @@ public final class Committer {
   private final Transactions transactions;
   private final CommitGate gate;
   private final Cuts cuts;
-  private final PressureMeter pressure;
+  private final WriteTimes writeTimes;
 
   public Committer(
-      Term term, Transactions transactions, CommitGate gate, Cuts cuts, PressureMeter pressure) {
+      Term term, Transactions transactions, CommitGate gate, Cuts cuts, WriteTimes writeTimes) {
     this.term = term;
     this.transactions = transactions;
     this.gate = gate;
     this.cuts = cuts;
-    this.pressure = pressure;
+    this.writeTimes = writeTimes;
   }
 
   /**
@@ -75,8 +76,8 @@ public final class Committer {
           return applied.thenApply(position -> {
             passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
             transactions.committed(transaction, stamp);
-            if (small) {
-              pressure.record(term.nanos() - startNanos);
+            if (small && transaction.database().equals(DatabaseId.PRODUCTION)) {
+              writeTimes.record(term.nanos() - startNanos);
             }
             if (position == Applier.DROPPED) {
               throw Term.missingDatabase();

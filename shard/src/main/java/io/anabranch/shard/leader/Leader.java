@@ -10,7 +10,7 @@ import io.anabranch.shard.commit.Coordinator;
 import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.commit.PairCommit;
 import io.anabranch.shard.commit.Participation;
-import io.anabranch.shard.commit.PressureMeter;
+import io.anabranch.shard.commit.WriteTimes;
 import io.anabranch.shard.exec.Cursors;
 import io.anabranch.shard.exec.PastQueries;
 import io.anabranch.shard.exec.Queries;
@@ -65,7 +65,7 @@ public final class Leader {
   private final Succession succession;
   private final Orphans orphans;
 
-  private final PressureMeter pressure;
+  private final WriteTimes writeTimes;
   private final ReplicaSurvey survey;
   private final Map<Long, CompletableFuture<?>> unanswered = new LinkedHashMap<>();
   private long requests;
@@ -76,12 +76,12 @@ public final class Leader {
     transactions = new Transactions(term);
     gates = new Gates(term, transactions);
     cuts = new Cuts(term);
-    pressure = new PressureMeter(term);
+    writeTimes = new WriteTimes(term);
     survey = new ReplicaSurvey(term);
     var reads = new Reads(term, transactions, gates, scans);
     queries = new Queries(term, transactions, reads, cursors);
     pastQueries = new PastQueries(term, transactions, gates, reads, queries);
-    var committer = new Committer(term, transactions, gates, cuts, pressure);
+    var committer = new Committer(term, transactions, gates, cuts, writeTimes);
     succession = new Succession(term, transactions);
     statements = new Statements(term, transactions, reads, committer, cuts, succession);
     coordinator = new Coordinator(term, transactions, committer, cuts);
@@ -184,7 +184,7 @@ public final class Leader {
     participation.tick();
     riders.tick();
     deadlocks.tick();
-    pressure.tick();
+    writeTimes.tick();
     if (++ticks % PURGE_TICKS == 0) {
       purgeDroppedDatabases();
     }

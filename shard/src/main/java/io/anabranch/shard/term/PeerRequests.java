@@ -82,6 +82,10 @@ public final class PeerRequests {
   /** Tells the other replicas, for as long as it is so, that the sender is short of disk. */
   public record ShortOfDisk() implements Message {}
 
-  /** Tells a follower how the leader's write latency compares with its usual value. */
-  public record Pressure(double ratio) implements Message {}
+  /**
+   * Tells a follower how long the latest commits took, for its node's budget.
+   *
+   * @param undisturbed whether no replica was building for a switch
+   */
+  public record WriteTimes(List<Long> nanos, boolean undisturbed) implements Message {}
 }

@@ -44,7 +44,6 @@ public final class Builder {
   private final Loop loop;
   private final Workers workers;
   private final Path folder;
-  private final Pace pace;
   private final Counter builtRows = Metrics.counter("anabranch.store.build.rows");
   private final Runnable onEnd;
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
@@ -69,7 +68,6 @@ public final class Builder {
     this.folder = folder;
     this.onEnd = onEnd;
     ledger.measureBuildsWith(this::shareDone);
-    pace = new Pace(workers.scheduler());
   }
 
   private double shareDone(Build build) {
@@ -88,10 +86,6 @@ public final class Builder {
 
   public Priority priority() {
     return priority;
-  }
-
-  public void reportPressure(double ratio) {
-    pace.report(ratio);
   }
 
   /** Returns the names of the folders that a job, or a restart, may still need. */
@@ -152,7 +146,9 @@ public final class Builder {
   private void start(Build build) {
     Workshop workshop = Workshop.of(folder.resolve(Long.toString(build.id())), workers);
     Meter meter = new Meter(build.input().tally().count(), builtRows);
-    Job job = new Job(rocks, ledger, loop, workshop, new Crew(rocks, workers, pace), meter, build);
+    Job job =
+        new Job(
+            rocks, ledger, loop, workshop, new Crew(rocks, workers, () -> priority), meter, build);
     jobs.put(build.id(), job);
     workers
         .scheduler()

@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.budget.Priority;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.View;
 import java.util.ArrayList;
@@ -19,13 +20,13 @@ final class Crew {
 
   private final Rocks rocks;
   private final Workers workers;
-  private final Pace pace;
+  private final Supplier<Priority> priority;
   private final AtomicReference<@Nullable RuntimeException> stop = new AtomicReference<>();
 
-  Crew(Rocks rocks, Workers workers, Pace pace) {
+  Crew(Rocks rocks, Workers workers, Supplier<Priority> priority) {
     this.rocks = rocks;
     this.workers = workers;
-    this.pace = pace;
+    this.priority = priority;
   }
 
   Workers workers() {
@@ -62,19 +63,24 @@ final class Crew {
         .await(
             workers
                 .builders()
-                .submit(() ->
-                    rocks.call(_ -> {
-                      requireWanted();
-                      return task.get();
-                    })));
+                .submit(
+                    priority.get(),
+                    () ->
+                        rocks.call(_ -> {
+                          requireWanted();
+                          return task.get();
+                        })));
   }
 
-  /** Runs numbered tasks. Each thread has one queued at a time, so that builds take turns. */
+  /**
+   * Runs numbered tasks. Only one more is queued than there are threads, so that builds take turns,
+   * and a thread that ends one finds the next before a task of lower priority.
+   */
   <T> List<T> runAll(int count, IntFunction<T> task) {
     AtomicReferenceArray<T> results = new AtomicReferenceArray<>(count);
     AtomicInteger next = new AtomicInteger();
     List<CompletableFuture<Boolean>> lanes = new ArrayList<>();
-    for (int lane = 0; lane < Math.min(count, workers.threads()); lane++) {
+    for (int lane = 0; lane < Math.min(count, workers.threads() + 1); lane++) {
       lanes.add(
           workers
               .scheduler()
@@ -98,6 +104,6 @@ final class Crew {
   }
 
   Shift shift() {
-    return new Shift(workers.scheduler(), pace, this::requireWanted);
+    return new Shift(workers, priority, this::requireWanted);
   }
 }

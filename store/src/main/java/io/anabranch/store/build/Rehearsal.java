@@ -3,6 +3,7 @@ package io.anabranch.store.build;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -76,7 +77,7 @@ public final class Rehearsal implements AutoCloseable {
   /** Prepares a rehearsal in a folder, which closing deletes. Blocks. */
   public Rehearsal(Path folder, Tuning tuning, Workers workers) {
     rocks = new Rocks(folder.resolve("source"), tuning, Rocks.Use.COPY);
-    crew = new Crew(rocks, workers, new Pace(workers.scheduler()));
+    crew = new Crew(rocks, workers, () -> Priority.HOUSEKEEPING);
     workshop = Workshop.of(folder, workers);
   }
 

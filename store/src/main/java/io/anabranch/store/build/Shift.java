@@ -1,20 +1,29 @@
 package io.anabranch.store.build;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Priority;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Makes one builder task step aside about every 100 microseconds. Low priority alone is not enough:
- * Linux lets even a nice thread finish its time slice, several milliseconds, before one that has
- * just woken.
+ * Charges one builder task to the node's budget, and makes it step aside about every 100
+ * microseconds. Low priority alone is not enough: Linux lets even a nice thread finish its time
+ * slice, several milliseconds, before one that has just woken. It belongs to the thread that made
+ * it.
  */
 final class Shift {
   private static final int BYTES_BETWEEN_BREAKS = 24 << 10;
-  private static final long LONGEST_REST_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** Shorter sleeps cost more than they give. */
-  private static final long SHORTEST_REST_NANOS = Duration.ofMillis(1).toNanos();
+  /** A longer rest is taken in parts, so that a build can be stopped in it. */
+  private static final long LONGEST_SLEEP_NANOS = Duration.ofMillis(50).toNanos();
+
+  /**
+   * Each payment reads the thread's clock and may sleep, so it is made about once a millisecond.
+   */
+  private static final long PAYMENT_NANOS = Duration.ofMillis(1).toNanos();
 
   /**
    * After giving way for some time, a task keeps the processor for this fraction of it, so that it
@@ -23,19 +32,24 @@ final class Shift {
   private static final int KEPT_ONE_IN = 10;
 
   private final Scheduler scheduler;
-  private final Pace pace;
+  private final Budget budget;
+  private final LongSupplier processorNanos;
+  private final Supplier<Priority> priority;
   private final Runnable requireWanted;
-  private long workingSince;
+  private long paidProcessorNanos;
+  private long paidAt;
   private long keepUntil;
-  private long owedNanos;
   private int bytes;
 
-  Shift(Scheduler scheduler, Pace pace, Runnable requireWanted) {
-    this.scheduler = scheduler;
-    this.pace = pace;
+  Shift(Workers workers, Supplier<Priority> priority, Runnable requireWanted) {
+    scheduler = workers.scheduler();
+    budget = scheduler.budget();
+    processorNanos = workers.builders()::processorNanos;
+    this.priority = priority;
     this.requireWanted = requireWanted;
-    workingSince = scheduler.nanos();
-    keepUntil = workingSince;
+    paidProcessorNanos = processorNanos.getAsLong();
+    paidAt = scheduler.nanos();
+    keepUntil = paidAt;
   }
 
   /** Counts bytes that were read or written. It throws if the build was stopped. */
@@ -51,16 +65,23 @@ final class Shift {
   private void takeBreak() {
     requireWanted.run();
     long now = scheduler.nanos();
-    owedNanos += pace.restNanos(now - workingSince, scheduler.backgroundShare());
-    workingSince = now;
-    if (owedNanos >= SHORTEST_REST_NANOS) {
-      LockSupport.parkNanos(Math.min(owedNanos, LONGEST_REST_NANOS));
-      owedNanos = 0;
-      workingSince = scheduler.nanos();
+    if (now - paidAt >= PAYMENT_NANOS) {
+      pay();
     } else if (now - keepUntil >= 0) {
       Thread.yield();
-      workingSince = scheduler.nanos();
-      keepUntil = workingSince + (workingSince - now) / KEPT_ONE_IN;
+      long back = scheduler.nanos();
+      keepUntil = back + (back - now) / KEPT_ONE_IN;
     }
+  }
+
+  private void pay() {
+    long used = processorNanos.getAsLong() - paidProcessorNanos;
+    paidProcessorNanos += used;
+    long rest = used == 0 ? 0 : budget.spendTime(priority.get(), used).toNanos();
+    for (; rest > 0; rest -= LONGEST_SLEEP_NANOS) {
+      LockSupport.parkNanos(Math.min(rest, LONGEST_SLEEP_NANOS));
+      requireWanted.run();
+    }
+    paidAt = scheduler.nanos();
   }
 }

@@ -1,8 +1,11 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.budget.Priority;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -20,7 +23,7 @@ import java.util.function.Supplier;
  * thread may create a carrier. So builder threads wake nobody but a relay, and share no lock with
  * their callers.
  */
-public final class Threads implements AutoCloseable {
+public final class Threads implements Workers.Builders, AutoCloseable {
   private static final int PRIO_PROCESS = 0;
   private static final int THIS_THREAD = 0;
 
@@ -30,6 +33,8 @@ public final class Threads implements AutoCloseable {
    */
   private static final int NICENESS = 10;
 
+  private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
+  private final TaskQueue waiting = new TaskQueue();
   private final ThreadPoolExecutor builders;
   private final ThreadPoolExecutor relay = pool(1, named("builder-relay-"));
   private final ExecutorService chores = Executors.newCachedThreadPool(named("store-chore-"));
@@ -47,8 +52,21 @@ public final class Threads implements AutoCloseable {
     relay.prestartCoreThread();
   }
 
-  public <T> CompletableFuture<T> build(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, builders).whenCompleteAsync((_, _) -> {}, relay);
+  @Override
+  public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, work -> enqueue(priority, work))
+        .whenCompleteAsync((_, _) -> {}, relay);
+  }
+
+  /** The pool gets one turn for each task, and a turn takes whichever task is then the first. */
+  private void enqueue(Priority priority, Runnable task) {
+    waiting.add(priority, task);
+    builders.execute(() -> waiting.take().run());
+  }
+
+  @Override
+  public long processorNanos() {
+    return clocks.getCurrentThreadCpuTime();
   }
 
   public <T> CompletableFuture<T> chore(Supplier<T> task) {

@@ -1,6 +1,7 @@
 package io.anabranch.store.build;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Priority;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -20,7 +21,7 @@ import java.util.function.ToLongFunction;
  */
 public record Workers(
     Scheduler scheduler,
-    Pool builders,
+    Builders builders,
     Pool chores,
     int threads,
     int sortBytes,
@@ -30,6 +31,29 @@ public record Workers(
   /** Somewhere to run work that blocks. */
   public interface Pool {
     <T> CompletableFuture<T> submit(Supplier<T> task);
+  }
+
+  /** Somewhere to run a build's tasks. */
+  public interface Builders {
+    <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task);
+
+    /** Returns the processor time of the calling task's thread. */
+    long processorNanos();
+
+    /** Runs tasks in the order that the scheduler picks, and charges nothing for them. */
+    static Builders offloadingTo(Scheduler scheduler) {
+      return new Builders() {
+        @Override
+        public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
+          return scheduler.offload(task);
+        }
+
+        @Override
+        public long processorNanos() {
+          return 0;
+        }
+      };
+    }
   }
 
   /** Runs a chore and waits for it, from code that the scheduler spawned. */

@@ -9,7 +9,9 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
+import org.rocksdb.SstFileReader;
 
 /**
  * Checks a checkpoint's list of files and every block in them. It shares nothing with a store, so
@@ -31,7 +33,10 @@ public final class Checksums {
         Failures.call(() -> Folders.list(checkpoint)).stream()
             .filter(file -> file.toString().endsWith(".sst"))
             .toList();
-    tables.forEach(moreChecks);
+    for (Path table : tables) {
+      moreChecks.accept(table);
+      verifyTable(table);
+    }
     String path = checkpoint.toString();
     Failures.run(() -> {
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -50,10 +55,19 @@ public final class Checksums {
           if (db.getLiveFilesMetaData().size() != tables.size()) {
             throw Failures.damaged("the manifest of " + checkpoint + " lacks some of its tables");
           }
-          db.verifyChecksum();
         } finally {
           handles.forEach(ColumnFamilyHandle::close);
         }
+      }
+    });
+  }
+
+  private static void verifyTable(Path table) {
+    Failures.run(() -> {
+      try (var options = new Options();
+          var reader = new SstFileReader(options)) {
+        reader.open(table.toString());
+        reader.verifyChecksum();
       }
     });
   }

@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,17 +54,19 @@ public final class Rocks implements AutoCloseable {
   private final ReadOptions latest = own(new ReadOptions());
   private final ReadOptions durable = own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
   private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
-  private final Throttle throttle = new Throttle();
+  private final Throttle throttle;
   private final ViewGate viewGate = new ViewGate();
   private final Trash trash;
   private final RocksDB database;
   private final Families families;
   private final boolean repeatable;
+  private volatile long backlogBytes;
   private boolean closed;
   private volatile boolean closing;
 
   public Rocks(Path folder, Tuning tuning, Use use) {
     repeatable = tuning.repeatable();
+    throttle = tuning.throttle();
     Failures.run(() -> Folders.create(folder));
     if (use == Use.SERVE) {
       Failures.run(() -> ImportMark.dropMarked(folder, tuning));
@@ -73,7 +74,7 @@ public final class Rocks implements AutoCloseable {
     try {
       DBOptions options = own(tuning.database());
       trash = new Trash(folder);
-      Collections.addAll(owned, trash.manager(), throttle.limiter());
+      own(trash.manager());
       if (use == Use.SERVE) {
         options.setSstFileManager(trash.manager()).setRateLimiter(throttle.limiter());
       } else {
@@ -202,15 +203,26 @@ public final class Rocks implements AutoCloseable {
     return repeatable;
   }
 
-  /** Reconsiders how fast unused files are deleted. Blocks. */
-  public void paceDeletion() {
-    run(_ -> trash.adjustPace());
+  /** Looks how much waits to be compacted or deleted, for the {@link Throttle}. Blocks. */
+  public void survey() {
+    run(db -> {
+      backlogBytes = db.getAggregatedLongProperty("rocksdb.estimate-pending-compaction-bytes");
+      trash.survey();
+    });
+  }
+
+  long backlogBytes() {
+    return backlogBytes;
+  }
+
+  Trash trash() {
+    return trash;
   }
 
   /** Returns whether unused files still wait to be deleted. */
   public boolean holdsTrash() {
     try {
-      return trash.bytes() > 0;
+      return trash.listedBytes() > 0;
     } catch (UncheckedIOException _) {
       // The store is being replaced, and its folder is on the way out.
       return true;
@@ -256,11 +268,6 @@ public final class Rocks implements AutoCloseable {
         db.enableFileDeletions();
       }
     });
-  }
-
-  /** Sets the speed of compactions from the recent rate of writes. */
-  public void paceCompaction(double writtenBytesPerSecond) {
-    run(_ -> throttle.followWrites(writtenBytesPerSecond));
   }
 
   public Throttle throttle() {

@@ -1,13 +1,15 @@
 package io.anabranch.store.rocks;
 
-import io.anabranch.base.SpareRate;
+import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Cost;
+import io.anabranch.base.budget.Priority;
+import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.RateLimiter;
 
 /**
- * Lets compactions run as fast as the writes need, and no faster. Otherwise the few flushes of a
- * checkpoint or a build would set off, on a quiet shard, a burst that takes a processor and the
- * disk. On a busy machine they get less still, and catch up when it has room.
+ * Holds the flushes, compactions and deletions of all of a node's databases to the node's budget.
+ * RocksDB's own threads do that work, so it is given a rate and charged afterwards.
  */
 public final class Throttle {
   /**
@@ -16,86 +18,70 @@ public final class Throttle {
    */
   private static final long MOST_BYTES_PER_SECOND = 1L << 30;
 
-  private static final long LEAST_BYTES_PER_SECOND = 16 << 20;
-
-  /** Well above the times that a byte is rewritten on its way through the levels. */
-  private static final double TIMES_WRITE_RATE = 40;
-
-  private static final long LEAST_WHEN_BUSY = 4 << 20;
-  private static final double TIMES_WRITE_RATE_WHEN_BUSY = 20;
-  private static final long BYTES_PER_PROCESSOR_SECOND = 32 << 20;
-  private static final double STEPS_PER_SECOND = 1e9 / (double) SpareRate.STEP.toNanos();
-
-  /**
-   * A busy machine owes its least rates only to work that lasts. The flushes of a short build, on
-   * all of a node's stores at once, can wait for a second or two where writes cannot.
-   */
-  private static final double FIRST_URGENCY = 0.2;
-
-  private static final double SECONDS_TO_FULL_URGENCY = 15;
-
-  /** The present rate of writes is an average over about two seconds. */
-  private static final double WEIGHT_OF_A_STEP = 0.1;
-
   /** Short, so that compactions work in bursts of about a millisecond. */
   private static final long REFILL_MICROS = 8_000;
 
-  private final RateLimiter limiter = new RateLimiter(MOST_BYTES_PER_SECOND, REFILL_MICROS);
-  private final SpareRate spare = new SpareRate(BYTES_PER_PROCESSOR_SECOND);
-  private final AtomicLong writtenInStep = new AtomicLong();
-  private double presentWriteRate;
-  private long wantedPerSecond = MOST_BYTES_PER_SECOND;
-  private long affordedPerSecond = MOST_BYTES_PER_SECOND;
-  private long hurriedPerSecond = MOST_BYTES_PER_SECOND;
-  private double urgency = FIRST_URGENCY;
-  private long bytesThrough;
-  private int flushes;
+  /** Whatever the budget says, flushes must outrun the writes that fill the buffers. */
+  private static final double TIMES_WRITE_RATE = 6;
 
-  /** Returns the limiter, which the caller closes. */
+  /** And compactions must clear their backlog in this time, so it cannot grow for good. */
+  private static final long SECONDS_TO_CATCH_UP = 300;
+
+  private static final double STEPS_PER_SECOND = 1e9 / (double) Budget.STEP.toNanos();
+
+  /** The rate of writes is an average over about a second. */
+  private static final double WEIGHT_OF_A_STEP = 0.1;
+
+  private final RateLimiter limiter = new RateLimiter(MOST_BYTES_PER_SECOND, REFILL_MICROS);
+  private final AtomicLong writtenInStep = new AtomicLong();
+  private double writeRate;
+  private long bytesThrough;
+  private long gentlePerSecond = MOST_BYTES_PER_SECOND;
+  private long hurriedPerSecond = MOST_BYTES_PER_SECOND;
+  private int awaitedFlushes;
+  private boolean hurriedInStep;
+  private boolean closed;
+
   RateLimiter limiter() {
     return limiter;
   }
 
-  /** Counts bytes on their way to the write buffer. */
+  /** Counts bytes on their way to a write buffer. */
   public void written(long bytes) {
     writtenInStep.addAndGet(bytes);
   }
 
-  /** Takes one {@link SpareRate#STEP}. The database must be open. */
-  public synchronized void followLoad(double spareProcessors) {
-    presentWriteRate +=
-        WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - presentWriteRate);
-    followDemand();
-    long least =
-        (long) Math.max(LEAST_WHEN_BUSY, urgency * presentWriteRate * TIMES_WRITE_RATE_WHEN_BUSY);
-    affordedPerSecond = spare.adjust(spareProcessors, least);
-    hurriedPerSecond =
-        Math.clamp(
-            Math.max(least, (long) (spareProcessors * BYTES_PER_PROCESSOR_SECOND)),
-            (long) (urgency * LEAST_BYTES_PER_SECOND),
-            MOST_BYTES_PER_SECOND);
-    count(0);
+  /** Takes one {@link Budget#STEP}. Returns false once the node's storage has closed. */
+  public synchronized boolean step(Budget budget, Collection<Rocks> databases) {
+    if (closed) {
+      return false;
+    }
+    stepRewrites(budget, databases.stream().mapToLong(Rocks::backlogBytes).sum());
+    stepDeletions(budget, databases);
+    return true;
   }
 
-  private void followDemand() {
-    long before = bytesThrough;
-    bytesThrough = limiter.getTotalBytesThrough();
-    double step = (1 - FIRST_URGENCY) / SECONDS_TO_FULL_URGENCY / STEPS_PER_SECOND;
-    boolean working = flushes > 0 || bytesThrough > before;
-    urgency = Math.clamp(urgency + (working ? step : -step), FIRST_URGENCY, 1);
+  private void stepRewrites(Budget budget, long backlogBytes) {
+    writeRate += WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - writeRate);
+    long least = (long) (writeRate * TIMES_WRITE_RATE) + backlogBytes / SECONDS_TO_CATCH_UP;
+    long bytes = limiter.getTotalBytesThrough() - bytesThrough;
+    bytesThrough += bytes;
+    long hurried = hurriedInStep ? bytes : 0;
+    hurriedInStep = awaitedFlushes > 0;
+    hurriedPerSecond = Math.max(least, budget.meter(Priority.AWAITED, Cost.REWRITE, hurried));
+    gentlePerSecond =
+        Math.max(least, budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, bytes - hurried));
+    setRate();
   }
 
-  /** Takes the rate of writes between the last two flushes. */
-  synchronized void followWrites(double writtenBytesPerSecond) {
-    wantedPerSecond =
-        Math.clamp(
-            (long) (writtenBytesPerSecond * TIMES_WRITE_RATE),
-            LEAST_BYTES_PER_SECOND,
-            MOST_BYTES_PER_SECOND);
-    count(0);
+  private static void stepDeletions(Budget budget, Collection<Rocks> databases) {
+    long deleting = databases.stream().filter(rocks -> rocks.trash().holdsAny()).count();
+    long deleted = databases.stream().mapToLong(rocks -> rocks.trash().endStep()).sum();
+    long each = budget.meter(Priority.HOUSEKEEPING, Cost.DELETE, deleted) / Math.max(1, deleting);
+    databases.forEach(rocks -> rocks.ifOpen(() -> rocks.trash().allow(each)));
   }
 
-  /** Runs a flush as fast as the spare processors allow, since somebody waits for it. */
+  /** Runs a flush that somebody waits for. */
   void hurry(Failures.Action flush) {
     count(1);
     try {
@@ -106,8 +92,20 @@ public final class Throttle {
   }
 
   private synchronized void count(int moreFlushes) {
-    flushes += moreFlushes;
-    limiter.setBytesPerSecond(
-        flushes > 0 ? hurriedPerSecond : Math.min(wantedPerSecond, affordedPerSecond));
+    awaitedFlushes += moreFlushes;
+    hurriedInStep = true;
+    setRate();
+  }
+
+  private void setRate() {
+    if (!closed) {
+      limiter.setBytesPerSecond(
+          Math.min(MOST_BYTES_PER_SECOND, awaitedFlushes > 0 ? hurriedPerSecond : gentlePerSecond));
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    limiter.close();
   }
 }

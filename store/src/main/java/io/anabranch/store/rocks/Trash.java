@@ -1,29 +1,38 @@
 package io.anabranch.store.rocks;
 
 import io.anabranch.base.Folders;
+import io.anabranch.base.budget.Budget;
 import java.nio.file.Path;
 import org.rocksdb.Env;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
 /**
- * Deletes a database's unused files in small, slow steps. Freeing blocks goes through the file
- * system's journal, and often on to the device as a discard, and the Raft log's syncs wait behind
- * both.
+ * Deletes a database's unused files in small steps, at the rate that it is allowed. Freeing blocks
+ * goes through the file system's journal, and often on to the device as a discard, and the Raft
+ * log's syncs wait behind both.
  */
 final class Trash {
-  private static final long GENTLE_BYTES_PER_SECOND = 48 << 20;
-  private static final long HURRIED_BYTES_PER_SECOND = 1 << 30;
+  /** The rate until the budget gives one, and while the disk is about to fill. */
+  private static final long MOST_BYTES_PER_SECOND = 1 << 30;
+
   private static final long STEP_BYTES = 2 << 20;
+
+  /**
+   * RocksDB sleeps off each step at the rate that it had then, and the sleep cannot be cut short.
+   */
+  private static final long LEAST_BYTES_PER_SECOND = 1 << 20;
 
   private final Path folder;
   private final SstFileManager manager;
+  private long bytes;
+  private long bytesPerSecond = MOST_BYTES_PER_SECOND;
+  private boolean crowdsDisk;
 
   Trash(Path folder) throws RocksDBException {
     this.folder = folder;
     manager =
-        new SstFileManager(
-            Env.getDefault(), null, GENTLE_BYTES_PER_SECOND, Double.MAX_VALUE, STEP_BYTES);
+        new SstFileManager(Env.getDefault(), null, bytesPerSecond, Double.MAX_VALUE, STEP_BYTES);
   }
 
   /** Returns the manager, which the caller closes. */
@@ -31,18 +40,43 @@ final class Trash {
     return manager;
   }
 
-  long bytes() {
+  /** Looks how much there is, which RocksDB does not tell. Blocks. */
+  long listedBytes() {
     return Folders.list(folder).stream()
         .filter(file -> file.toString().endsWith(".trash"))
         .mapToLong(file -> file.toFile().length())
         .sum();
   }
 
-  /** Hurries while the trash is large beside the free disk, as when a long bulk load outruns it. */
-  void adjustPace() {
-    manager.setDeleteRateBytesPerSecond(
-        bytes() > Folders.freeBytes(folder) / 4
-            ? HURRIED_BYTES_PER_SECOND
-            : GENTLE_BYTES_PER_SECOND);
+  /** Blocks. */
+  void survey() {
+    long found = listedBytes();
+    long free = Folders.freeBytes(folder);
+    synchronized (this) {
+      bytes = found;
+      // A long bulk load can outrun any gentle rate.
+      crowdsDisk = found > free / 4;
+    }
+  }
+
+  synchronized boolean holdsAny() {
+    return bytes > 0;
+  }
+
+  /** Returns the bytes that were deleted in one {@link Budget#STEP}, going by the rate. */
+  synchronized long endStep() {
+    long deleted = Math.min(bytes, bytesPerSecond * Budget.STEP.toMillis() / 1000);
+    bytes -= deleted;
+    crowdsDisk &= bytes > 0;
+    return deleted;
+  }
+
+  /** The database must be open. */
+  synchronized void allow(long granted) {
+    bytesPerSecond =
+        crowdsDisk
+            ? MOST_BYTES_PER_SECOND
+            : Math.clamp(granted, LEAST_BYTES_PER_SECOND, MOST_BYTES_PER_SECOND);
+    manager.setDeleteRateBytesPerSecond(bytesPerSecond);
   }
 }

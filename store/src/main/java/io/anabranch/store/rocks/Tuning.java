@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.rocksdb.*;
 import org.rocksdb.ChecksumType;
 
-/** Every RocksDB setting, and the cache that a node's stores share. */
+/** Every RocksDB setting, and the cache and throttle that a node's stores share. */
 public final class Tuning implements AutoCloseable {
   /** They run at normal priority, since every file that waits for one slows every read. */
   private static final int COMPACTIONS =
@@ -27,6 +27,7 @@ public final class Tuning implements AutoCloseable {
   }
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
+  private final Throttle throttle = new Throttle();
   private final long writeBufferBytes;
   private final boolean repeatable;
   private final ColumnFamilyOptions treeFamily;
@@ -121,6 +122,10 @@ public final class Tuning implements AutoCloseable {
         .setMaxLogFileSize(8 * MIB);
   }
 
+  public Throttle throttle() {
+    return throttle;
+  }
+
   public boolean repeatable() {
     return repeatable;
   }
@@ -139,6 +144,7 @@ public final class Tuning implements AutoCloseable {
 
   @Override
   public void close() {
+    throttle.close();
     owned.reversed().forEach(AbstractNativeReference::close);
   }
 }

@@ -32,6 +32,10 @@ public final class ViewGate {
     fail(Failures.closed());
   }
 
+  public boolean isShut() {
+    return shut;
+  }
+
   private void set(@Nullable Thread nextWriter, @Nullable RuntimeException nextFailure) {
     monitor.enter();
     try {

@@ -25,7 +25,7 @@ class RehearsalTest {
     Workers workers =
         new Workers(
             scheduler,
-            scheduler::offload,
+            Workers.Builders.offloadingTo(scheduler),
             scheduler::offload,
             2,
             1 << 20,

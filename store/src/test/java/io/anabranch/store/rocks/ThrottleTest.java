@@ -3,103 +3,95 @@ package io.anabranch.store.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
-import io.anabranch.base.SpareRate;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.budget.Budget;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDB;
 
 class ThrottleTest {
-  private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
-  private static final double BUSY = -0.3;
-  private static final double IDLE = 5;
 
-  static {
-    RocksDB.loadLibrary();
+  @TempDir Path folder;
+
+  private final Tuning tuning = new Tuning(8 * MIB, 64 * MIB, false);
+  private final Throttle throttle = tuning.throttle();
+
+  /** It never steps, so it gives housekeeping one processor and awaited work all that it asks. */
+  private final Budget budget = Budget.start(stopped(), 1, () -> 1);
+
+  private static SystemScheduler stopped() {
+    var scheduler = new SystemScheduler();
+    scheduler.shutDown();
+    return scheduler;
   }
-
-  private final Throttle throttle = new Throttle();
 
   @AfterEach
   void close() {
-    throttle.limiter().close();
+    tuning.close();
   }
 
   @Test
-  void aBusyMachineCompactsSlowlyEvenAfterALoad() {
-    throttle.followWrites(20.0 * MIB);
-    assertThat(after(10, 20 * MIB, IDLE)).isEqualTo(800 * MIB);
-    assertThat(after(15, 150 * KIB, BUSY)).isEqualTo(4 * MIB);
-    assertThat(after(10, 150 * KIB, IDLE)).isEqualTo(800 * MIB);
+  void compactionsGetWhatHousekeepingIsGranted() {
+    assertThat(after(10, MIB / 10)).isEqualTo(32 * MIB);
   }
 
   @Test
-  void aBusyMachineCompactsSlowlyBeforeItsFirstFlush() {
-    assertThat(after(1, 150 * KIB, BUSY)).isEqualTo(4 * MIB);
+  void theyKeepUpWithHeavyWritesWhateverIsGrantedAndSlowDownAfterwards() {
+    assertThat(after(5, 50 * MIB)).isGreaterThan(250 * MIB);
+    assertThat(after(5, 0)).isEqualTo(32 * MIB);
   }
 
   @Test
-  void compactionsKeepUpWithHeavyWritesOnABusyMachine(@TempDir Path folder) {
-    try (var tuning = new Tuning(8 * MIB, 64 * MIB, false);
-        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
-      Throttle used = rocks.throttle();
-      for (int step = 0; step < 75; step++) {
-        write(rocks, 1);
-        rocks.families().flushGently();
-        used.written(4 * MIB);
-        used.followLoad(BUSY);
-      }
-      assertThat(used.limiter().getBytesPerSecond()).isGreaterThan(300 * MIB);
-    }
+  void aFlushThatSomebodyAwaitsGetsWhatAwaitedWorkIsGranted() {
+    after(1, 0);
+    throttle.hurry(() -> assertThat(throttle.limiter().getBytesPerSecond()).isEqualTo(1024 * MIB));
+    assertThat(throttle.limiter().getBytesPerSecond()).isEqualTo(32 * MIB);
   }
 
   @Test
-  void aShortFlushOnABusyMachineIsGentleEvenAfterALongOne() {
-    throttle.hurry(() -> assertThat(after(20, 800 * KIB, BUSY)).isEqualTo(16 * MIB));
-    after(15, 800 * KIB, BUSY);
-    throttle.hurry(() -> assertThat(after(1, 800 * KIB, BUSY)).isBetween(4 * MIB, 6 * MIB));
-  }
-
-  @Test
-  void aQuietShardDoesNotBurstOnAnIdleMachine() {
-    throttle.followWrites(150.0 * KIB);
-    assertThat(after(10, 150 * KIB, IDLE)).isEqualTo(16 * MIB);
-  }
-
-  @Test
-  void aFlushThatSomebodyAwaitsTakesTheSpareProcessors() {
-    throttle.followWrites(0);
-    throttle.hurry(() -> {
-      assertThat(after(1, 0, IDLE)).isEqualTo(160 * MIB);
-      assertThat(after(16, 0, BUSY)).isEqualTo(16 * MIB);
-    });
-    assertThat(throttle.limiter().getBytesPerSecond()).isEqualTo(4 * MIB);
-  }
-
-  @Test
-  void flushesKeepUpWithHeavyWritesOnABusyMachine() {
-    throttle.hurry(() -> {
-      assertThat(after(1, 20 * MIB, BUSY)).isGreaterThan(30 * MIB);
-      assertThat(after(14, 20 * MIB, BUSY)).isGreaterThan(300 * MIB);
-    });
-  }
-
-  @Test
-  void aFlushAtFullSpeedLeavesLittleCreditForWhatFollows(@TempDir Path folder) {
-    try (var tuning = new Tuning(8 * MIB, 64 * MIB, false);
-        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
-      write(rocks, 1);
-      rocks.families().flush();
-      rocks.throttle().followLoad(BUSY);
-      write(rocks, 16);
+  void allDatabasesShareOneRateAndAFastFlushLeavesLittleCredit() {
+    try (Rocks one = open("one");
+        Rocks other = open("other")) {
+      after(1, 0);
+      write(one, 1);
+      one.families().flush();
+      write(one, 20);
+      write(other, 20);
       long start = System.nanoTime();
-      rocks.families().flushGently();
-      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofSeconds(1));
+      List.of(one, other).parallelStream().forEach(rocks -> rocks.families().flushGently());
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(900));
     }
+  }
+
+  @Test
+  void theDatabasesThatHoldTrashShareOneRateOfDeletion() throws IOException {
+    try (Rocks one = open("one");
+        Rocks other = open("other");
+        Rocks clean = open("clean")) {
+      List<Rocks> all = List.of(one, other, clean);
+      throttle.step(budget, all);
+      for (String name : List.of("one", "other")) {
+        try (var file =
+            new RandomAccessFile(folder.resolve(name + "/1.sst.trash").toFile(), "rw")) {
+          file.setLength(64 * MIB);
+        }
+      }
+      all.forEach(Rocks::survey);
+      throttle.step(budget, all);
+      assertThat(one.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(32 * MIB);
+      assertThat(other.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(32 * MIB);
+    }
+  }
+
+  private Rocks open(String name) {
+    return new Rocks(folder.resolve(name), tuning, Rocks.Use.SERVE);
   }
 
   private static void write(Rocks rocks, int mebibytes) {
@@ -112,11 +104,11 @@ class ThrottleTest {
     }
   }
 
-  private long after(int seconds, long writtenPerSecond, double spareProcessors) {
-    long steps = Duration.ofSeconds(1).dividedBy(SpareRate.STEP);
+  private long after(int seconds, long writtenPerSecond) {
+    long steps = Duration.ofSeconds(1).dividedBy(Budget.STEP);
     for (int step = 0; step < seconds * steps; step++) {
       throttle.written(writtenPerSecond / steps);
-      throttle.followLoad(spareProcessors);
+      throttle.step(budget, List.of());
     }
     return throttle.limiter().getBytesPerSecond();
   }

@@ -1,0 +1,124 @@
+package io.anabranch.base.budget;
+
+/**
+ * How many processors background work may use beside production's writes. Each slow write lowers it
+ * as much as some hundred others raise it, so it settles where the p99 is just within its limit. It
+ * also leaves some of the machine idle, since a tail shows a full machine only a second too late.
+ * It takes one step in each {@link Budget#STEP}.
+ */
+final class Allowance {
+  /** What one slow write takes off the allowance's logarithm. */
+  private static final double GAIN = 0.07;
+
+  /** More writes than this in a step make the signal surer, and must not make the steps larger. */
+  private static final int MOST_WRITES_WEIGHED = 150;
+
+  /** One long stall is one piece of evidence, however many writes it held. */
+  private static final double LARGEST_CUT = 0.5;
+
+  /**
+   * With few writes there are few good ones to raise it. A small allowance drifts faster, which
+   * evens out nodes that share a machine.
+   */
+  private static final double DRIFT = 0.003;
+
+  /** The share of the machine that is left idle beside awaited work. */
+  private static final double AWAITED_RESERVE = 0.15;
+
+  /** And beside other work, which so gives way to awaited work on other nodes too. */
+  private static final double OTHER_RESERVE = 0.4;
+
+  /** In a step it goes at most this part of the way to the reserve, from either side. */
+  private static final double RESERVE_GAIN = 0.3;
+
+  /** While nothing is slow here, it goes at least this part of the way. */
+  private static final double BLAMELESS_GAIN = 0.1;
+
+  /** It rises only while work takes this much of it, or the next work would start with a flood. */
+  private static final double TAKEN = 0.7;
+
+  /** An allowance that is not taken goes back to the first one in some seconds. */
+  private static final double RETURN = 0.02;
+
+  /** Reports of slow writes come from other nodes up to half a second after their cause. */
+  private static final double BLAME_KEPT = 0.9;
+
+  private static final double NEAR_FLOOR = 1.5;
+
+  /**
+   * What one step has seen.
+   *
+   * @param writes the production writes that this node took part in
+   * @param neighborWrites those of other nodes on this machine, slow only if it is to blame
+   * @param wakeUps this node's waits for a processor
+   * @param syncs its waits for the log's disk
+   * @param idleShare of the processors that it may run on
+   * @param used the processors that its background work used
+   * @param awaited whether any of that work is awaited
+   */
+  record Step(
+      Tail.Count writes,
+      Tail.Count neighborWrites,
+      Tail.Count wakeUps,
+      Tail.Count syncs,
+      double idleShare,
+      double used,
+      boolean awaited) {}
+
+  private final double first;
+  private final double least;
+  private final double most;
+  private double processors;
+  private double processorBlame;
+  private double diskBlame;
+
+  Allowance(int machineProcessors) {
+    most = machineProcessors;
+    least = Math.max(Shares.floor(Priority.AWAITED), most / 32);
+    first = Math.max(most / 8, Math.min(1, most / 2));
+    processors = first;
+  }
+
+  void step(Step seen) {
+    processorBlame = processorBlame * BLAME_KEPT + seen.wakeUps().excess();
+    diskBlame = diskBlame * BLAME_KEPT + seen.syncs().excess();
+    double change = seen.used() > 0 ? change(seen) : 0;
+    if (change < 0 || seen.used() >= TAKEN * processors) {
+      processors *= Math.exp(change);
+    } else {
+      processors += RETURN * (Math.max(first, seen.used()) - processors);
+    }
+    processors = Math.clamp(processors, least, most);
+  }
+
+  private double change(Step seen) {
+    double room = seen.idleShare() - (seen.awaited() ? AWAITED_RESERVE : OTHER_RESERVE);
+    Tail.Count writes = blamedHere(seen.writes()).plus(seen.neighborWrites());
+    double weight = Math.min(1, (double) MOST_WRITES_WEIGHED / Math.max(1, writes.all()));
+    double change = DRIFT * first / processors - GAIN * weight * writes.excess();
+    if (!blamed() && writes.slow() == 0) {
+      change = Math.max(change, BLAMELESS_GAIN * room);
+    }
+    return Math.max(-LARGEST_CUT, Math.min(change, RESERVE_GAIN * room));
+  }
+
+  /**
+   * If this machine is as quick as ever, the cause is elsewhere and resting here would not help.
+   */
+  Tail.Count blamedHere(Tail.Count writes) {
+    return blamed() ? writes : new Tail.Count(writes.all(), 0);
+  }
+
+  private boolean blamed() {
+    return processorBlame > 0 || diskBlame > 0;
+  }
+
+  double processors() {
+    return processors;
+  }
+
+  /** Returns whether work is held at its floor although the machine has room for more. */
+  boolean heldBesideIdleProcessors(double idleShare) {
+    return processors <= NEAR_FLOOR * least && idleShare > OTHER_RESERVE;
+  }
+}

@@ -1,0 +1,270 @@
+package io.anabranch.base.budget;
+
+import static io.anabranch.base.budget.Priority.AWAITED;
+import static io.anabranch.base.budget.Priority.BEHIND;
+import static io.anabranch.base.budget.Priority.HOUSEKEEPING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Runs budgets on a model of a machine of eight processors, whose writes feel its builders. */
+class BudgetTest {
+  private static final int PROCESSORS = 8;
+  private static final Duration MILLISECOND = Duration.ofMillis(1);
+
+  /** What a client waits beside the commit. */
+  private static final long CLIENT_NANOS = 4_000_000;
+
+  private static final long MIB = 1 << 20;
+
+  private final VirtualTime time = new VirtualTime();
+  private final Budget budget = startBudget();
+  private final List<Budget> replicas = new ArrayList<>(List.of(budget));
+  private final List<Long> latencies = new ArrayList<>();
+
+  /**
+   * The chance that a write waits 10 ms more. The p99 is at its limit at about three processors.
+   */
+  private DoubleUnaryOperator chanceOfWaiting = used -> Math.pow(used / 3, 4) / 200;
+
+  private double slowdownElsewhere = 1;
+  private double slowdownHere = 1;
+  private boolean writing;
+  private int busy;
+  private int othersBusy;
+  private double recentlyBusy;
+
+  /** Threads that each work for a millisecond at a time, and rest as they are told. */
+  private final class Work {
+    private long workedMillis;
+    private boolean stopped;
+
+    Work(Budget payer, Priority priority, int threads) {
+      for (int i = 0; i < threads; i++) {
+        work(payer, priority);
+      }
+    }
+
+    private void work(Budget payer, Priority priority) {
+      if (stopped) {
+        return;
+      }
+      busy++;
+      time.after(MILLISECOND)
+          .thenCompose(_ -> {
+            busy--;
+            workedMillis++;
+            return time.after(payer.spendTime(priority, MILLISECOND.toNanos()));
+          })
+          .thenRun(() -> work(payer, priority));
+    }
+
+    double processorsOver(int seconds) {
+      long before = workedMillis;
+      run(seconds);
+      return (workedMillis - before) / (seconds * 1000.0);
+    }
+  }
+
+  @Test
+  void withoutWritesAwaitedWorkRunsFlatOut() {
+    assertThat(new Work(budget, AWAITED, 9).processorsOver(2)).isCloseTo(9, within(0.01));
+    assertThat(budget.spend(AWAITED, Cost.COPY, 64 * MIB)).isZero();
+  }
+
+  @Test
+  void lowerPrioritiesGiveWayDownToTheirFloorsAndComeBack() {
+    var behind = new Work(budget, BEHIND, 4);
+    assertThat(behind.processorsOver(1)).isCloseTo(4, within(0.01));
+    var awaited = new Work(budget, AWAITED, 8);
+    var housekeeping = new Work(budget, HOUSEKEEPING, 1);
+    run(1);
+    assertThat(awaited.processorsOver(2)).isCloseTo(8, within(0.01));
+    assertThat(behind.processorsOver(2)).isCloseTo(0.1, within(0.01));
+    assertThat(housekeeping.processorsOver(2)).isCloseTo(0.1, within(0.01));
+    awaited.stopped = true;
+    run(1);
+    assertThat(behind.processorsOver(1)).isCloseTo(4, within(0.01));
+  }
+
+  @Test
+  void workThatHarmsNothingSoonGetsMostOfTheMachine() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var work = new Work(budget, AWAITED, 8);
+    run(8);
+    assertThat(work.processorsOver(5)).isBetween(6.5, 7.0);
+  }
+
+  @Test
+  void workThatNobodyAwaitsLeavesMoreOfItIdle() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var work = new Work(budget, BEHIND, 8);
+    run(10);
+    assertThat(work.processorsOver(5)).isBetween(4.5, 5.0);
+  }
+
+  @Test
+  void aMachineThatOthersFillLeavesWorkItsFloor() {
+    usualP99();
+    othersBusy = PROCESSORS;
+    var work = new Work(budget, AWAITED, 8);
+    run(5);
+    assertThat(work.processorsOver(60)).isCloseTo(0.25, within(0.02));
+  }
+
+  @Test
+  void aNodeWithoutWritesGivesWayToThoseOfItsNeighbor() {
+    Budget neighbor = startBudget();
+    budget.onWrites(neighbor::neighborWrote);
+    chanceOfWaiting = busy -> busy > 7.5 ? 1 : 0;
+    double usual = usualP99();
+    assertThat(new Work(neighbor, AWAITED, 9).processorsOver(30)).isBetween(5.0, 7.0);
+    assertThat(p99() / usual).isLessThan(1.25);
+  }
+
+  @Test
+  void itSettlesWhereTheTailIsAtItsLimit() {
+    double usual = usualP99();
+    double used = new Work(budget, AWAITED, 8).processorsOver(60);
+    assertThat(p99() / usual).isLessThan(1.25);
+    assertThat(used).isBetween(2.5, 3.5);
+  }
+
+  @Test
+  void manyShardsTakeNoMoreThanOne() {
+    double usual = usualP99();
+    var shards = new ArrayList<Work>();
+    for (int shard = 0; shard < 48; shard++) {
+      shards.add(new Work(budget, AWAITED, 1));
+    }
+    run(30);
+    assertThat(p99() / usual).isLessThan(1.25);
+    assertThat(shards).allSatisfy(work -> assertThat(work.workedMillis).isBetween(1400L, 2200L));
+  }
+
+  @Test
+  void nodesThatShareAMachineShareWhatItCanSpare() {
+    replicas.addAll(List.of(startBudget(), startBudget()));
+    double usual = usualP99();
+    List<Work> nodes = replicas.stream().map(node -> new Work(node, AWAITED, 8)).toList();
+    run(60);
+    assertThat(p99() / usual).isLessThan(1.25);
+    assertThat(nodes).allSatisfy(work -> assertThat(work.workedMillis).isBetween(30_000L, 90_000L));
+  }
+
+  @Test
+  void writesThatAreSlowOnAnotherMachineHoldNothingBack() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    slowdownElsewhere = 5;
+    var work = new Work(budget, AWAITED, 8);
+    run(8);
+    assertThat(work.processorsOver(5)).isGreaterThan(6);
+  }
+
+  @Test
+  void harmThatRestingDoesNotMendHoldsWorkAtItsFloorOnlyForAWhile() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    slowdownHere = 3;
+    var work = new Work(budget, AWAITED, 8);
+    run(1);
+    assertThat(work.processorsOver(1)).isCloseTo(0.25, within(0.05));
+    assertThat(work.processorsOver(120)).isGreaterThan(4);
+  }
+
+  /** The writes that a stopped process holds are never timed, so only the stall itself can tell. */
+  @Test
+  void itFindsAQuotaThatItWasNotToldOf() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var work = new Work(budget, AWAITED, 8);
+    long quotaMillis = 200;
+    long stoppedMillis = 0;
+    for (int period = 0; period < 600; period++) {
+      long before = work.workedMillis;
+      int left = 100;
+      for (; left > 0 && work.workedMillis - before < quotaMillis; left--) {
+        time.run(MILLISECOND);
+      }
+      time.standStill(Duration.ofMillis(left));
+      stoppedMillis += left;
+    }
+    assertThat(stoppedMillis / 60_000.0).isLessThan(0.03);
+    assertThat(work.workedMillis / 60_000.0).isBetween(1.5, 2.0);
+  }
+
+  @Test
+  void aLargeGrantDoesNotOutlastTheWorkThatEarnedIt() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var work = new Work(budget, AWAITED, 8);
+    run(15);
+    work.stopped = true;
+    run(30);
+    assertThat(budget.meter(AWAITED, Cost.COPY, 0)).isBetween(128 * MIB, 140 * MIB);
+  }
+
+  @Test
+  void whenWritesEndTheMachineIsFreeAgain() {
+    usualP99();
+    var work = new Work(budget, AWAITED, 8);
+    run(5);
+    writing = false;
+    run(4);
+    assertThat(work.processorsOver(1)).isCloseTo(8, within(0.01));
+  }
+
+  private Budget startBudget() {
+    return Budget.start(
+        time, PROCESSORS, () -> Math.max(0, 1 - (recentlyBusy + othersBusy) / PROCESSORS));
+  }
+
+  /** Starts a thousand writes a second, and returns their p99 with nothing beside them. */
+  private double usualP99() {
+    writing = true;
+    write();
+    run(20);
+    return p99();
+  }
+
+  private void write() {
+    if (!writing) {
+      return;
+    }
+    recentlyBusy += (busy - recentlyBusy) / 20;
+    boolean waits = time.random().nextDouble() < chanceOfWaiting.applyAsDouble(recentlyBusy);
+    double here = (usualMillis() + (waits ? 10 : 0)) * slowdownHere;
+    long nanos = (long) ((here + usualMillis() * slowdownElsewhere) * 1e6);
+    latencies.add(nanos + CLIENT_NANOS);
+    for (Budget replica : replicas) {
+      replica.synced((long) (here * 1e6));
+      replica.wrote(List.of(nanos), true);
+    }
+    time.after(Duration.ofNanos(time.random().nextLong(2_000_000))).thenRun(this::write);
+  }
+
+  private double usualMillis() {
+    return Math.exp(time.random().nextGaussian(0, 0.4));
+  }
+
+  /** Returns the p99 since the last call. */
+  private double p99() {
+    Collections.sort(latencies);
+    long p99 = latencies.get(latencies.size() * 99 / 100);
+    latencies.clear();
+    return (double) p99;
+  }
+
+  private void run(int seconds) {
+    time.run(Duration.ofSeconds(seconds));
+  }
+}

@@ -1,0 +1,44 @@
+package io.anabranch.base.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IdleProcessorsTest {
+  @TempDir Path proc;
+
+  @Test
+  void onlyTheProcessorsThatItMayRunOnCount() throws IOException {
+    Files.createDirectory(proc.resolve("self"));
+    Files.writeString(proc.resolve("self/status"), "Name:\tjava\nCpus_allowed_list:\t0,2-3\n");
+    var idle = new IdleProcessors(proc);
+    writeTicks(0);
+    assertThat(idle.getAsDouble()).isEqualTo(1);
+    writeTicks(10);
+    assertThat(idle.getAsDouble()).isEqualTo(0.5);
+  }
+
+  @Test
+  void aSystemThatDoesNotSayCountsAsIdle() {
+    assertThat(new IdleProcessors(proc).getAsDouble()).isEqualTo(1);
+  }
+
+  /** Of the three, one is busy, one waits for the disk, and the host takes half of the last. */
+  private void writeTicks(int ticks) throws IOException {
+    Files.writeString(
+        proc.resolve("stat"),
+        """
+        cpu  1 1 1 1 1 1 1 1 0 0
+        cpu0 %1$d 0 0 7 0 0 0 0 0 0
+        cpu1 0 0 0 %1$d 0 0 0 0 0 0
+        cpu2 0 0 0 7 %1$d 0 0 0 0 0
+        cpu3 0 0 0 %2$d 0 0 0 %2$d 0 0
+        intr 5 0 0
+        """
+            .formatted(ticks, ticks / 2));
+  }
+}

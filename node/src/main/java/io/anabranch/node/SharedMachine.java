@@ -1,0 +1,48 @@
+package io.anabranch.node;
+
+import io.anabranch.api.ClusterStatus.Cluster;
+import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.budget.Budget;
+import io.anabranch.net.Message;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Tells the branch nodes on a production node's machine how its writes fare. They would otherwise
+ * take the whole machine, as they do when it is their own.
+ */
+final class SharedMachine {
+  private static final int GROUP = 0;
+
+  /** The production writes of one step of a budget, and how many of them were slow. */
+  record Writes(int all, int slow) implements Message {}
+
+  private SharedMachine() {}
+
+  static void connect(NodeRuntime node) {
+    Budget budget = node.scheduler().budget();
+    if (node.config().cluster() == Cluster.BRANCH) {
+      node.transport()
+          .receive(
+              GROUP,
+              Writes.class,
+              Set.of(NodeKind.PRODUCTION_SHARD),
+              (_, writes) -> budget.neighborWrote(writes.all(), writes.slow()));
+      return;
+    }
+    List<NodeId> neighbors =
+        node.cluster().nodes(Cluster.BRANCH, NodeRole.SHARD).stream()
+            .filter(other -> sameMachine(other.host(), node.config().host()))
+            .map(other -> new NodeId(other.id()))
+            .toList();
+    budget.onWrites((all, slow) ->
+        neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(all, slow))));
+  }
+
+  private static boolean sameMachine(String host, String other) {
+    return host.equals(other) || (NodeConfig.isLoopback(host) && NodeConfig.isLoopback(other));
+  }
+}
