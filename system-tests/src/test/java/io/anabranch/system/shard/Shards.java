@@ -28,6 +28,7 @@ import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
@@ -37,6 +38,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +46,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -69,9 +72,11 @@ final class Shards implements AutoCloseable {
                   .toList())
           .toList();
   private final Map<NodeId, ShardServer> servers = new ConcurrentHashMap<>();
+  private final Set<Storage> storages = ConcurrentHashMap.newKeySet();
   private final AtomicLong ids = new AtomicLong();
+  private final AtomicLong switchIds = new AtomicLong();
   private final Path folder;
-  private long switchId;
+  private volatile long switchId;
 
   Shards(Path folder) {
     this.folder = folder;
@@ -156,6 +161,12 @@ final class Shards implements AutoCloseable {
   }
 
   void start(NodeId node) {
+    start(node, storage, role -> role);
+  }
+
+  /** Starts a replica on a storage, which is closed with the shards, and with its role wrapped. */
+  void start(NodeId node, Storage own, UnaryOperator<ShardRole> wrapper) {
+    storages.add(own);
     int shard =
         IntStream.range(0, COUNT)
             .filter(candidate -> replicas.get(candidate).contains(node))
@@ -177,10 +188,10 @@ final class Shards implements AutoCloseable {
             config,
             transport,
             scheduler,
-            storage,
+            own,
             host ->
-                new ProductionRole(
-                    host, transport, new LogRetention(64 << 20, Duration.ofHours(1)))));
+                wrapper.apply(new ProductionRole(
+                    host, transport, new LogRetention(64 << 20, Duration.ofHours(1))))));
   }
 
   void stop(NodeId node) {
@@ -216,9 +227,10 @@ final class Shards implements AutoCloseable {
     SchemaChange change =
         SchemaEditor.apply(schema, ddl, new EditContext(ids::incrementAndGet, Instant.EPOCH, 1))
             .change();
+    switchId = switchIds.incrementAndGet();
     all(
         new SwitchRequests.Begin(
-            DATABASE, ++switchId, new SwitchPlan(schema.version(), change, null)));
+            DATABASE, switchId, new SwitchPlan(schema.version(), change, null)));
     until(() -> phases().stream().allMatch(phase -> phase == Phase.READY));
   }
 
@@ -272,6 +284,6 @@ final class Shards implements AutoCloseable {
         .toList()
         .forEach(CompletableFuture::join);
     network.close();
-    storage.close();
+    storages.forEach(Storage::close);
   }
 }

@@ -1,0 +1,152 @@
+package io.anabranch.system.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.NodeId;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.SwitchRequests.Wait;
+import io.anabranch.shard.role.ShardRole;
+import io.anabranch.store.Storage;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Switches in which some replicas of one shard build late. */
+class LateReplicaTest extends ShardsTest {
+  private static final String WIDEN = "ALTER TABLE t ALTER v TYPE bigint USING v + 1";
+  private static final int SHARD = 1;
+
+  private final Map<NodeId, CompletableFuture<Void>> holds = new ConcurrentHashMap<>();
+  private final Set<NodeId> losingAWrite = ConcurrentHashMap.newKeySet();
+  private NodeId leader;
+  private List<NodeId> followers;
+
+  @BeforeEach
+  void restartWithFaults() {
+    for (NodeId node : shards.replicas(SHARD)) {
+      shards.stop(node);
+      shards.start(
+          node, Storage.start(64 << 20, holdingBuilds(node)), role -> losingWrites(node, role));
+      shards.until(() -> shards.status(node).caughtUp());
+    }
+    leader = shards.leader(SHARD);
+    followers = new ArrayList<>(shards.replicas(SHARD));
+    followers.remove(leader);
+  }
+
+  @AfterEach
+  void releaseAll() {
+    holds.values().forEach(hold -> hold.complete(null));
+  }
+
+  @Test
+  void aSlowLeaderHandsOverAndCatchesUpAfterTheSwap() {
+    hold(leader);
+    shards.alter(WIDEN);
+    NodeId successor = shards.leader(SHARD);
+    assertThat(successor).isNotEqualTo(leader);
+    shards.until(() -> !shards.status(leader).caughtUp());
+
+    // With the successor gone, every commit needs the replica that has not built.
+    shards.stop(successor);
+    shards.table("t").insert(SHARD, 3, 30).count(session);
+    assertThat(shards.leader(SHARD)).isNotEqualTo(leader);
+
+    releaseAll();
+    assertThat(rowsOn(leader)).containsExactly("1|11", "2|21", "3|30");
+  }
+
+  @Test
+  void oneBuiltReplicaIsNotEnoughAndTheShardSaysWhomItWaitsFor() {
+    followers.forEach(this::hold);
+    CompletableFuture<?> built =
+        shards.spawn(() -> {
+          shards.build(WIDEN);
+          return true;
+        });
+    shards.until(() -> {
+      Wait awaited = shards.progress().get(SHARD).awaited();
+      return awaited != null && awaited.what().startsWith(followers.getFirst() + " to build");
+    });
+    assertThat(shards.arm(1)).element(SHARD).isEqualTo(Phase.BUILDING);
+
+    holds.get(followers.getLast()).complete(null);
+    built.join();
+  }
+
+  @Test
+  void aLateReplicaThatBuiltOtherRowsIsFetchedAnew() {
+    NodeId late = followers.getFirst();
+    hold(late);
+    losingAWrite.add(late);
+    t.insert(SHARD, 3, 30).count(session);
+    shards.alter(WIDEN);
+    shards.until(() -> !shards.status(late).caughtUp());
+    assertThat(losingAWrite).isEmpty();
+
+    releaseAll();
+    shards.until(() -> Files.exists(folder.resolve(late.name()).resolve("store-2")));
+    shards.stop(followers.getLast());
+    assertThat(rowsOn(late)).containsExactly("1|11", "2|21", "3|31");
+  }
+
+  /** Makes one of the two running replicas lead, and reads there. */
+  private List<String> rowsOn(NodeId node) {
+    shards.until(() -> shards.status(node).caughtUp());
+    if (!shards.leader(SHARD).equals(node)) {
+      shards.changeLeader(SHARD);
+    }
+    List<String> rows = shards.table("t").scan(SHARD).rows(session);
+    assertThat(shards.leader(SHARD)).isEqualTo(node);
+    return rows;
+  }
+
+  private void hold(NodeId node) {
+    holds.put(node, new CompletableFuture<>());
+  }
+
+  private Scheduler holdingBuilds(NodeId node) {
+    return Reflection.newProxy(
+        Scheduler.class,
+        (_, method, arguments) -> {
+          CompletableFuture<Void> hold = holds.get(node);
+          if (hold != null && method.getName().equals("spawn") && arguments[0].equals("build")) {
+            return hold.thenCompose(_ -> shards.spawn((Supplier<?>) arguments[1]));
+          }
+          return invoke(method, shards.scheduler, arguments);
+        });
+  }
+
+  private ShardRole losingWrites(NodeId node, ShardRole role) {
+    return Reflection.newProxy(
+        ShardRole.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("commit")
+              && ((List<?>) arguments[2]).size() == 1
+              && losingAWrite.remove(node)) {
+            arguments[2] = List.of();
+          }
+          return invoke(method, role, arguments);
+        });
+  }
+
+  private static Object invoke(Method method, Object target, Object[] arguments) throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+}
