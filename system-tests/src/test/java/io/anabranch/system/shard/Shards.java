@@ -190,8 +190,9 @@ final class Shards implements AutoCloseable {
             scheduler,
             own,
             host ->
-                wrapper.apply(new ProductionRole(
-                    host, transport, new LogRetention(64 << 20, Duration.ofHours(1))))));
+                wrapper.apply(
+                    new ProductionRole(
+                        host, transport, new LogRetention(64 << 20, Duration.ofHours(1))))));
   }
 
   void stop(NodeId node) {
