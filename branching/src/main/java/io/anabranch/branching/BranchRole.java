@@ -9,11 +9,12 @@ import io.anabranch.branching.branch.Quota;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
-import io.anabranch.branching.feed.SeedCopier;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
+import io.anabranch.branching.seed.GuardedDatabase;
+import io.anabranch.branching.seed.SeedCopier;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.branching.verify.Verifier;
@@ -56,7 +57,7 @@ public final class BranchRole implements ShardRole {
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
-    copier = new SeedCopier(shard, transport, topology.branch().get(shard.shard()));
+    copier = new SeedCopier(shard, transport, topology.branch().get(shard.shard()), this::data);
     handlers = new Handlers(shard, transport);
     clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
     new BranchService(host, copier, clashes, this::leadership).register(handlers);
@@ -88,24 +89,27 @@ public final class BranchRole implements ShardRole {
   @Override
   public int unfinishedWork() {
     Store store = data().store();
-    return (int)
-        data()
-            .branches()
-            .flatMap(branch -> branch.targetTrees().stream())
-            .filter(trees -> !trees.stream().allMatch(store::isComplete))
-            .count();
+    return copier.unfinishedWork()
+        + (int)
+            data()
+                .branches()
+                .flatMap(branch -> branch.targetTrees().stream())
+                .filter(trees -> !trees.stream().allMatch(store::isComplete))
+                .count();
   }
 
   @Override
   public void load() {
     data = new MirrorData(host.shard().store());
-    copier.follow(data.mirror().seed());
+    copier.follow();
   }
 
   @Override
   public @Nullable Database database(DatabaseId id) {
     Branch branch = data().branch(id);
-    return branch == null ? null : new BranchDatabase(branch, data().isWhole(), clashes);
+    return branch == null
+        ? null
+        : GuardedDatabase.of(new BranchDatabase(branch, data().isWhole(), clashes), branch, data());
   }
 
   @Override
@@ -128,6 +132,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void admit(DatabaseId id, long bytes) {
+    data().lost().requireRowsOf(data().started(id));
     leadership().quota().admit(id, bytes, data().started(id).overlay(), data().store());
   }
 
@@ -206,8 +211,11 @@ public final class BranchRole implements ShardRole {
   public Set<TreeId> requires(Bytes bytes) {
     MirrorCommand command = decode(bytes);
     Set<TreeId> trees = machine().requires(command);
-    if (command instanceof MirrorCommand.AdoptSeed(long generation) && !trees.isEmpty()) {
-      copier.adoptionDue(generation);
+    if (command instanceof MirrorCommand.AdoptSeed && !trees.isEmpty()) {
+      return copier.adoptionDue() ? trees : Set.of();
+    }
+    if (command instanceof MirrorCommand.SeedSecured && data().lost().mirror()) {
+      return copier.securedElsewhere();
     }
     return trees;
   }
@@ -232,7 +240,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void applied() {
-    copier.follow(data().mirror().seed());
+    copier.follow();
     if (leadership != null) {
       leadership.feeder().stateChanged();
       leadership.builds().stateChanged();
@@ -242,7 +250,18 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public boolean wantsSnapshot() {
+    return copier.wantsSnapshot();
+  }
+
+  @Override
+  public @Nullable String waiting() {
+    return copier.waiting();
+  }
+
+  @Override
   public void startLeading() {
+    copier.setLeading(true);
     Feeder feeder = new Feeder(host, production, copier);
     leadership =
         new Leadership(
@@ -258,6 +277,7 @@ public final class BranchRole implements ShardRole {
       leadership.feeder().stop();
       leadership.builds().stop();
       leadership = null;
+      copier.setLeading(false);
       host.waiters().check();
     }
   }

@@ -7,13 +7,14 @@ import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.Freshness;
 import io.anabranch.branching.feed.MirrorHost;
-import io.anabranch.branching.feed.SeedCopier;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.mirror.BranchEntry;
+import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.read.TableMisfits;
+import io.anabranch.branching.seed.SeedCopier;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -57,6 +59,7 @@ final class BranchService {
 
   void register(Handlers handlers) {
     handlers.serve(BranchRequests.KeepMirror.class, CATALOG, this::keepMirror);
+    handlers.serveAsLeader(BranchRequests.SecureMirror.class, CATALOG, this::secureMirror);
     handlers.serve(
         BranchRequests.ReleaseMirror.class,
         CATALOG,
@@ -90,6 +93,8 @@ final class BranchService {
         BranchRequests.Drop.class, CATALOG, drop -> log(new MirrorCommand.Drop(drop.branch())));
     handlers.serveAsLeader(BranchRequests.Await.class, CATALOG, this::await);
     handlers.serveAsLeader(BranchRequests.Inspect.class, CATALOG, _ -> inspect());
+    handlers.serve(
+        BranchRequests.Explain.class, CATALOG, _ -> CompletableFuture.completedFuture(explain()));
     handlers.serveAsLeader(BranchRequests.ListMisfits.class, CATALOG, this::misfits);
     handlers.serveAsLeader(
         BranchRequests.Verify.class, CATALOG, verify -> leadership.get().verifier().watch(verify));
@@ -137,8 +142,16 @@ final class BranchService {
         });
   }
 
+  private CompletableFuture<Boolean> secureMirror(BranchRequests.SecureMirror secure) {
+    leadership.get().feeder().hurrySeed();
+    return host.waiters()
+        .until(() -> host.data().isSecured(), Duration.ofMillis(secure.waitMillis()))
+        .thenApply(_ -> host.data().isSecured());
+  }
+
   private boolean seeded() {
-    return host.data().mirror().tables() != null && host.data().mirror().seed() == null;
+    MirrorState mirror = host.data().mirror();
+    return mirror.tables() != null && mirror.seed() == null && !host.data().lost().mirror();
   }
 
   private BranchRequests.MirrorReport mirrorReport() {
@@ -155,7 +168,13 @@ final class BranchService {
         bytes,
         applied.position(),
         feeder.freshness().productionPosition(applied),
-        feeder.problem() != null ? feeder.problem() : copier.failure());
+        Stream.of(
+                feeder.problem(),
+                copier.failure(),
+                host.data().lost().mirror() ? LostRows.MIRROR_LOST : null)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null));
   }
 
   private CompletableFuture<BranchRequests.BranchReport> await(BranchRequests.Await await) {
@@ -179,6 +198,14 @@ final class BranchService {
           }
           return offLoop(reporter(entry));
         });
+  }
+
+  private BranchRequests.Outage explain() {
+    return new BranchRequests.Outage(
+        copier.noneCanServe()
+            ? "branch shard %d has lost its only complete replica; another %s"
+                .formatted(host.shard().shard(), copier.waiting())
+            : null);
   }
 
   private CompletableFuture<BranchRequests.ShardReport> inspect() {
@@ -237,6 +264,7 @@ final class BranchService {
 
   private CompletableFuture<Misfit.Listing> misfits(BranchRequests.ListMisfits list) {
     Branch branch = host.data().started(list.branch());
+    host.data().lost().requireRowsOf(branch);
     return offLoop(store ->
         TableMisfits.list(
             branch.misfits(

@@ -269,6 +269,7 @@ final class FakeShards {
       serve(
           OwnWriteRequests.Summarize.class, _ -> new OwnWriteRequests.Summary(Map.of(), List.of()));
       serve(BranchRequests.ListMisfits.class, _ -> Misfit.Listing.NONE);
+      serve(BranchRequests.SecureMirror.class, _ -> true);
       serve(BranchRequests.Await.class, await -> report(await.branch()));
       serve(
           BranchRequests.Inspect.class,

@@ -17,6 +17,9 @@ public final class BranchRequests {
   /** Seeds the mirror if there is none. Answers once it is seeded, or after the wait. */
   public record KeepMirror(long step, int waitMillis) implements Request<MirrorReport> {}
 
+  /** Answers true once a majority of the replicas has the mirror, or false after the wait. */
+  public record SecureMirror(int waitMillis) implements Request<Boolean> {}
+
   /** Deletes the mirror, unless a branch exists. */
   public record ReleaseMirror(long step) implements Request<Done> {}
 
@@ -42,6 +45,12 @@ public final class BranchRequests {
 
   /** Reports on the mirror and every branch. */
   public record Inspect() implements Request<ShardReport> {}
+
+  /** Asks any replica why its shard does not answer. */
+  public record Explain() implements Request<Outage> {}
+
+  /** Why no replica can serve, if this one knows. */
+  public record Outage(@Nullable String reason) {}
 
   /** Finds a branch that answers queries, or fails with 3D000. */
   public record Resolve(String name) implements Request<DatabaseId> {}

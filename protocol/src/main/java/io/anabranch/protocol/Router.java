@@ -114,12 +114,13 @@ public final class Router {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  /** Sends a request once to each replica of a shard, and waits for no answer. */
-  public void tellReplicas(int shard, Request<?> request, Duration patience) {
-    routes
-        .get(shard)
-        .replicas()
-        .forEach(replica -> transport.call(replica, shard, request, patience));
+  /** Sends a request once to each replica of a shard, and gives the answers that come in time. */
+  public <R> CompletableFuture<List<R>> tellReplicas(
+      int shard, Request<R> request, Duration patience) {
+    return Futures.successes(
+        routes.get(shard).replicas().stream()
+            .map(replica -> transport.call(replica, shard, request, patience))
+            .toList());
   }
 
   /** Sends a request to every shard. The answers are in shard order. */

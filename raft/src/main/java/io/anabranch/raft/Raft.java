@@ -92,7 +92,7 @@ public final class Raft<R> implements RaftGroup<R> {
         List.of(
             transport.receive(config.group(), RaftMessage.class, kinds, this::receive),
             transport.serve(config.group(), SnapshotLender.Borrow.class, kinds, this::lend),
-            files.lend(kinds, replica.snapshots::find));
+            files.serve(kinds, replica.snapshots::find));
     strand.execute(replica::start);
   }
 

@@ -421,7 +421,9 @@ final class Replica {
   }
 
   boolean wantsSnapshot() {
-    return applier.needsSnapshot() || (following != null && following.beyondLog());
+    return applier.needsSnapshot()
+        || machine.wantsSnapshot()
+        || (following != null && following.beyondLog());
   }
 
   void installed(Position position) {
@@ -570,7 +572,10 @@ final class Replica {
               + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
       case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
       case BLOCKED -> "is stuck in one task, perhaps on its disk";
-      case STALLED -> "cannot apply the command after index " + applier.appliedIndex() + " yet";
+      case STALLED ->
+          Objects.requireNonNullElse(
+              machine.waiting(),
+              "cannot apply the command after index " + applier.appliedIndex() + " yet");
       case DAMAGED ->
           "has damaged files, and works on until a peer can replace them: " + inspection.damage();
       case READY, SHORT_OF_DISK -> {

@@ -2,6 +2,7 @@ package io.anabranch.raft;
 
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Futures;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.files.FileTransfer;
@@ -119,7 +120,8 @@ final class SnapshotFetcher {
         replica.config.group(),
         offer.manifest().totalBytes(),
         leader);
-    copying = files.fetch(List.of(leader), offer.manifest(), folder, _ -> {});
+    copying =
+        files.fetch(List.of(leader), offer.manifest(), folder, () -> Priority.AWAITED, _ -> {});
     return copying
         .thenComposeAsync(_ -> check(leader), replica.strand)
         .thenComposeAsync(_ -> install(offer.position()), replica.strand)

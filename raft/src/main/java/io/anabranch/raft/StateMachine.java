@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group replicates. It needs no write-ahead log: after a crash it opens at some earlier
@@ -81,6 +82,19 @@ public interface StateMachine<R> {
    */
   default boolean needsWorkToServe() {
     return false;
+  }
+
+  /**
+   * Returns whether the leader's state should replace this one. Unlike {@link RaftGroup#refetch} it
+   * gives nothing up until the snapshot is here, so the answer may change. Any thread, and often.
+   */
+  default boolean wantsSnapshot() {
+    return false;
+  }
+
+  /** Says in an operator's words why it has stalled, if it knows. Any thread, and often. */
+  default @Nullable String waiting() {
+    return null;
   }
 
   /** Makes what is applied durable, because the log has grown. Runs off the loop and may block. */

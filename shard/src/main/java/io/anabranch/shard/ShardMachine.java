@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -193,6 +194,16 @@ final class ShardMachine implements StateMachine<Long> {
   @Override
   public boolean needsWorkToServe() {
     return replica.transport().kind() == NodeKind.BRANCH_SHARD;
+  }
+
+  @Override
+  public boolean wantsSnapshot() {
+    return replica.role().wantsSnapshot();
+  }
+
+  @Override
+  public @Nullable String waiting() {
+    return replica.role().waiting();
   }
 
   @Override

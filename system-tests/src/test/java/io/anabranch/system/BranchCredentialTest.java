@@ -43,6 +43,7 @@ class BranchCredentialTest {
           "ReadLog",
           "ReadHistory",
           "LeaseCheckpoint",
+          "RenewCheckpoint",
           "ReleaseCheckpoint",
           "InspectFiles",
           "Pin",

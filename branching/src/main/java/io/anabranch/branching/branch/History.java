@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Production's schema changes that this mirror has seen, each under the version that it started
@@ -44,6 +45,11 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
       }
     }
     return Optional.of(undone);
+  }
+
+  /** Returns the tables whose keys production changed between two bases. */
+  public Set<TableId> rekeyed(Base before, Base after) {
+    return HiddenKeys.newKeys(this, before, after).keySet();
   }
 
   /** Returns the net change from one version to a later one. */

@@ -10,6 +10,7 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.seed.SeedWatch;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.CallException;
 import io.anabranch.shard.role.BuildQuorum;
@@ -31,12 +32,14 @@ final class FeedWriter {
   private static final Duration TURN_OF_A_SWITCH = Duration.ofSeconds(2);
 
   private final MirrorHost host;
+  private final SeedWatch watch;
   private volatile boolean stopped;
   private CompletableFuture<Void> inFlight = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Void> shadowsBuilt;
   private long turnEndsAtNanos;
 
-  FeedWriter(MirrorHost host) {
+  FeedWriter(MirrorHost host, SeedWatch watch) {
+    this.watch = watch;
     this.host = host;
     turnEndsAtNanos = host.scheduler().nanos();
   }
@@ -75,6 +78,7 @@ final class FeedWriter {
   }
 
   private CompletableFuture<Void> propose(Bytes command) {
+    watch.logged(command.length());
     return stopped
         ? CompletableFuture.failedFuture(new CallException.NotLeader(null))
         : host.shard().propose(command);
@@ -124,7 +128,8 @@ final class FeedWriter {
     return logBetweenSwitches(
         new MirrorCommand.ApplyEvent(entry.bytes()),
         switch (entry.event()) {
-          case LogEvent.Swapped _ -> this::takeBuiltShadows;
+          case LogEvent.Marker(long cutId) -> () -> !pausesAt(cutId) || awaitSecured();
+          case LogEvent.Swapped _ -> () -> awaitSecured() && takeBuiltShadows();
           case LogEvent.LargeBegun _ -> this::mayHoldBranches;
           case LogEvent.LargeEnded _ -> this::beginTurn;
           default -> () -> true;
@@ -146,10 +151,22 @@ final class FeedWriter {
     return logged.isPresent();
   }
 
+  private boolean pausesAt(long cutId) {
+    return host.data().entries().stream()
+        .map(BranchEntry::order)
+        .anyMatch(order -> order != null && order.pause() && order.cutId() == cutId);
+  }
+
+  /** No later seed could bring back the rows of a pause, or of a hold at production's swap. */
+  private boolean awaitSecured() {
+    watch.hurry();
+    return host.data().isSecured();
+  }
+
   private boolean takeBuiltShadows() {
     if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
       shadowsBuilt =
-          host.shard().awaitTrees(host.data().tables().shadowTrees(), BuildQuorum.MAJORITY);
+          host.shard().awaitTrees(host.data().tables().shadowTrees(), BuildQuorum.SERVING_REPLICA);
     }
     boolean built = shadowsBuilt.state() == Future.State.SUCCESS;
     if (built) {

@@ -13,6 +13,8 @@ import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
+import io.anabranch.branching.seed.SeedCopier;
+import io.anabranch.branching.seed.SeedWatch;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.store.Forest;
@@ -22,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -49,22 +52,30 @@ public final class Feeder {
       MirrorData.FeedPosition feed,
       boolean inParts,
       Store store,
+      boolean lost,
       boolean seedFailing) {}
 
   private record ReadAhead(long from, CompletableFuture<FeedRequests.LogPage> page) {}
+
+  private record Trial(
+      long generation, CompletableFuture<Optional<FeedRequests.Checkpoint>> winner) {}
 
   private record Meeting(FeedRequests.Pinned pinned, Consumer<FeedRequests.Pinned> onLoop) {}
 
   private final MirrorHost host;
   private final ProductionLink production;
   private final SeedCopier copier;
+  private final SeedWatch watch;
   private final FeedWriter writer;
   private final Promoter promoter;
+  private final LenderTrial lenders;
   private final Freshness freshness;
   private final Pacing pacing;
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException problem;
+  private volatile long copyingGeneration = -1;
+  private @Nullable Trial trial;
   private boolean offTheLog;
   private long seedWellAtNanos;
   private @Nullable ReadAhead readAhead;
@@ -75,19 +86,22 @@ public final class Feeder {
     this.host = host;
     this.production = production;
     this.copier = copier;
-    writer = new FeedWriter(host);
-    promoter = new Promoter(host, production);
+    watch = new SeedWatch(host.shard(), host.state(), copier, production::tellReplica);
+    writer = new FeedWriter(host, watch);
+    promoter = new Promoter(host);
+    lenders = new LenderTrial(host.scheduler(), production, copier);
     freshness = new Freshness(host.scheduler());
     pacing = new Pacing(host.scheduler());
     seedWellAtNanos = host.scheduler().nanos();
   }
 
   public void start() {
-    promoter.review();
+    stateChanged();
     host.scheduler().spawn("feed", this::run);
   }
 
   public void stateChanged() {
+    watch.stateChanged();
     promoter.review();
   }
 
@@ -95,6 +109,12 @@ public final class Feeder {
     stopped = true;
     writer.stop();
     promoter.stop();
+    watch.stop();
+  }
+
+  /** Has the other replicas copy the seed at full speed, because something waits for that. */
+  public void hurrySeed() {
+    watch.hurry();
   }
 
   /** Reads without the usual rest, because someone waits for what production has logged. */
@@ -155,17 +175,50 @@ public final class Feeder {
                 host.data().feed(),
                 host.data().parts() != null,
                 host.data().store(),
-                copier.failing()));
+                host.data().lost().mirror(),
+                copier.failure() != null));
+    Optional<FeedRequests.Checkpoint> faster = fasterLender(view.mirror().seed());
     if (!view.mirror().wanted()) {
       problem = null;
       host.awaitOnLoop(() ->
           host.waiters()
               .until(() -> stopped || host.data().mirror().wanted(), Duration.ofSeconds(10)));
-    } else if (needsSeed(view)) {
-      seed(view);
+    } else if (faster.isPresent() || needsSeed(view)) {
+      seed(view, faster);
+    } else if (watch.backlogFull()) {
+      pacing.rest();
     } else {
       feed(view);
     }
+  }
+
+  /** Keeps a trial going beside the seed under way, and returns its winner once. */
+  private Optional<FeedRequests.Checkpoint> fasterLender(MirrorState.@Nullable Seed seed) {
+    copyingGeneration = seed == null ? -1 : seed.generation();
+    Trial last = trial;
+    if (last != null && !last.winner().isDone()) {
+      return Optional.empty();
+    }
+    Optional<FeedRequests.Checkpoint> winner =
+        last == null ? Optional.empty() : last.winner().resultNow();
+    if (last != null && last.generation() == copyingGeneration) {
+      trial = winner.isPresent() ? null : last;
+      return winner;
+    }
+    winner.ifPresent(production::release);
+    trial =
+        seed == null
+            ? null
+            : new Trial(
+                seed.generation(),
+                host.scheduler()
+                    .spawn(
+                        "lender-trial",
+                        () ->
+                            lenders.watch(
+                                seed, () -> !stopped && copyingGeneration == seed.generation()))
+                    .exceptionally(_ -> Optional.empty()));
+    return Optional.empty();
   }
 
   private boolean needsSeed(View view) {
@@ -175,17 +228,18 @@ public final class Feeder {
     }
     return offTheLog
         || (view.mirror().seed() == null
-            ? view.mirror().tables() == null
+            ? view.mirror().tables() == null || view.lost()
             : now - seedWellAtNanos > SEED_PATIENCE.toNanos());
   }
 
-  private void seed(View view) {
+  private void seed(View view, Optional<FeedRequests.Checkpoint> faster) {
     MirrorState.Seed failed = view.mirror().seed();
     if (failed != null) {
       production.release(failed.checkpoint());
     }
     FeedRequests.Checkpoint checkpoint =
-        production.leaseCheckpoint(failed == null ? null : failed.checkpoint().holder());
+        faster.orElseGet(
+            () -> production.leaseCheckpoint(failed == null ? null : failed.checkpoint().holder()));
     long bytes = checkpoint.manifest().totalBytes();
     if (host.onLoop(view.store()::freeDiskBytes) < bytes + DISK_RESERVE_BYTES) {
       production.release(checkpoint);
@@ -194,7 +248,11 @@ public final class Feeder {
           SqlState.DISK_FULL,
           "the branch shard has no room for production's %,d bytes".formatted(bytes));
     }
-    ProductionTables old = view.mirror().tables();
+    // The seed that is given up may yet be adopted first.
+    ProductionTables old =
+        view.mirror().tables() == null && failed != null
+            ? failed.checkpoint().tables()
+            : view.mirror().tables();
     NavigableMap<Long, SchemaChange> missed =
         old == null
             ? new TreeMap<>()

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,20 @@ public final class ProductionLink {
     throw unavailable != null ? unavailable : new AllDamagedException(shard, damage);
   }
 
+  /** Takes a checkpoint on a follower other than the present lender, if one can give it. */
+  Optional<FeedRequests.Checkpoint> leaseRival(NodeId lender) {
+    try {
+      long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
+      NodeId leader = router.leader(shard);
+      return replicas.stream()
+          .filter(replica -> !replica.equals(lender) && !replica.equals(leader))
+          .findFirst()
+          .map(replica -> lease(replica, position));
+    } catch (CallException | SqlException _) {
+      return Optional.empty();
+    }
+  }
+
   private FeedRequests.Checkpoint lease(NodeId replica, long position) {
     return scheduler.await(
         transport.call(
@@ -146,10 +161,12 @@ public final class ProductionLink {
   }
 
   void release(FeedRequests.Checkpoint checkpoint) {
-    transport.call(
-        checkpoint.holder(),
-        shard,
-        new FeedRequests.ReleaseCheckpoint(checkpoint.manifest().id()),
-        CHECKPOINT_TIMEOUT);
+    tellReplica(
+        checkpoint.holder(), new FeedRequests.ReleaseCheckpoint(checkpoint.manifest().id()));
+  }
+
+  /** Like {@link #tell}, to one replica. Any thread. */
+  void tellReplica(NodeId replica, Request<Done> request) {
+    transport.call(replica, shard, request, CHECKPOINT_TIMEOUT);
   }
 }

@@ -4,6 +4,7 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.seed.GuardedDatabase;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
@@ -16,19 +17,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * On the leader, logs the step that follows a build once a majority has the trees. It belongs to
+ * On the leader, logs the step that follows a build or a copy, once it has the trees. It belongs to
  * the loop.
  */
 final class Promoter {
   private static final Duration RETRY = Duration.ofMillis(20);
   private final MirrorHost host;
-  private final ProductionLink production;
   private final Map<MirrorCommand, CompletableFuture<Void>> awaited = new HashMap<>();
   private boolean stopped;
 
-  Promoter(MirrorHost host, ProductionLink production) {
+  Promoter(MirrorHost host) {
     this.host = host;
-    this.production = production;
   }
 
   void review() {
@@ -37,12 +36,15 @@ final class Promoter {
     }
     Map<MirrorCommand, Set<TreeId>> due = new LinkedHashMap<>();
     MirrorState.Seed seed = host.data().mirror().seed();
-    if (seed != null) {
+    // Adopting holds the branches on the old rows, perhaps until a rebase.
+    if (seed != null && (host.data().isSecured() || host.data().lost().mirror())) {
       due.put(new MirrorCommand.AdoptSeed(seed.generation()), seed.localTrees());
     }
     for (BranchEntry entry : host.data().entries()) {
       Branch branch = entry.branch();
-      if (branch != null && branch.catchUp() != null) {
+      if (branch != null
+          && branch.catchUp() != null
+          && (host.data().isSecured() || !GuardedDatabase.hasOwnKey(branch.catchUp()))) {
         due.put(
             new MirrorCommand.CaughtUp(entry.id(), branch.catchUp().trees()),
             branch.catchUp().trees());
@@ -53,7 +55,7 @@ final class Promoter {
         .forEach(this::forget);
     due.forEach((command, trees) -> {
       if (!awaited.containsKey(command)) {
-        CompletableFuture<Void> built = host.shard().awaitTrees(trees, BuildQuorum.MAJORITY);
+        CompletableFuture<Void> built = host.shard().awaitTrees(trees, BuildQuorum.SERVING_REPLICA);
         awaited.put(command, built);
         built.whenComplete((_, failure) -> {
           if (failure == null) {
@@ -76,14 +78,11 @@ final class Promoter {
       host.shard().loop().schedule(RETRY, () -> propose(command));
       return;
     }
-    MirrorState.Seed seed = host.data().mirror().seed();
     host.shard()
         .propose(command.encode())
         .whenComplete((_, failure) -> {
           if (failure != null) {
             retry(command, built);
-          } else if (command instanceof MirrorCommand.AdoptSeed && seed != null) {
-            production.release(seed.checkpoint());
           }
         });
   }

@@ -49,6 +49,9 @@ public final class FeedRequests {
   /** Tells a replica that a copy of its checkpoint was damaged. It checks its files for itself. */
   public record InspectFiles() implements Bulk<Done> {}
 
+  /** Keeps a lease from running out, although nothing is being read. */
+  public record RenewCheckpoint(String id) implements Bulk<Done> {}
+
   /** Ends a lease before it runs out. */
   public record ReleaseCheckpoint(String id) implements Bulk<Done> {}
 

@@ -33,6 +33,10 @@ public sealed interface MirrorCommand {
   @WireTag(0x740e87)
   record AdoptSeed(long generation) implements MirrorCommand {}
 
+  /** Notes that a majority of the replicas has the adopted seed. */
+  @WireTag(0x5ec4ed)
+  record SeedSecured(long generation) implements MirrorCommand {}
+
   /** Keeps entries that cannot be applied yet, so that production may trim them. */
   @WireTag(0xc811ad)
   record Spool(LogRun run) implements MirrorCommand {}

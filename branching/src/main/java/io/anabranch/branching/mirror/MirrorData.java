@@ -40,6 +40,8 @@ public final class MirrorData {
 
   private static final MetaKey<Parts> PARTS = MetaKey.named("parts", Parts.class);
   private static final MetaKey<MirrorState> MIRROR = MetaKey.named("mirror", MirrorState.class);
+  private static final MetaKey<Adoption> ADOPTION = MetaKey.named("adoption", Adoption.class);
+  private static final MetaKey<LostRows> LOST = MetaKey.named("lost", LostRows.class);
   private static final MetaKey<FeedPosition> FEED = MetaKey.named("feed", FeedPosition.class);
   private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
   private static final MetaKey<Done> DROPPED = MetaKey.named("dropped", Done.class);
@@ -51,6 +53,8 @@ public final class MirrorData {
   private MirrorState mirror;
   private FeedPosition feed;
   private @Nullable Parts parts;
+  private @Nullable Adoption adoption;
+  private LostRows lost;
 
   public MirrorData(Store store) {
     this.store = store;
@@ -59,6 +63,8 @@ public final class MirrorData {
     mirror = MIRROR.read(store).orElse(MirrorState.NONE);
     feed = FEED.read(store).orElse(FeedPosition.START);
     parts = PARTS.read(store).orElse(null);
+    adoption = ADOPTION.read(store).orElse(null);
+    lost = LOST.read(store).orElse(LostRows.NONE);
   }
 
   public Store store() {
@@ -75,6 +81,20 @@ public final class MirrorData {
 
   public @Nullable Parts parts() {
     return parts;
+  }
+
+  /** Returns null without a mirror, or for one that an earlier release seeded on a majority. */
+  public @Nullable Adoption adoption() {
+    return adoption;
+  }
+
+  /** Returns false while the loss of one replica could lose the mirror's rows. */
+  public boolean isSecured() {
+    return adoption == null || adoption.secured();
+  }
+
+  public LostRows lost() {
+    return lost;
   }
 
   /** Returns false while the mirror's trees hold only part of some transaction. */
@@ -146,6 +166,23 @@ public final class MirrorData {
   void put(Batch batch, Parts next) {
     parts = next;
     PARTS.write(batch, next);
+  }
+
+  void put(Batch batch, Adoption next) {
+    adoption = next;
+    ADOPTION.write(batch, next);
+  }
+
+  void put(Batch batch, LostRows next) {
+    lost = next;
+    LOST.write(batch, next);
+  }
+
+  void forgetSeeds(Batch batch) {
+    adoption = null;
+    ADOPTION.delete(batch);
+    lost = LostRows.NONE;
+    LOST.delete(batch);
   }
 
   void forgetParts(Batch batch) {

@@ -12,6 +12,7 @@ import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.Batch;
@@ -56,6 +57,12 @@ public final class MirrorMachine {
       case MirrorCommand.Want want -> want(batch, want);
       case MirrorCommand.BeginSeed begin -> beginSeed(batch, begin);
       case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);
+      case MirrorCommand.SeedSecured(long generation) -> {
+        Adoption adoption = data.adoption();
+        if (adoption != null && adoption.generation() == generation) {
+          data.put(batch, adoption.asSecured());
+        }
+      }
       case MirrorCommand.Spool(LogRun run) -> spool(batch, run.entries());
       case MirrorCommand.ApplyCommits(LogRun run) -> applyCommits(batch, run.entries());
       case MirrorCommand.BeginParts begin -> beginParts(batch, begin);
@@ -109,6 +116,7 @@ public final class MirrorMachine {
     if (!want.wanted()) {
       clearSpool(batch);
       data.forgetHistory(batch);
+      data.forgetSeeds(batch);
       data.forgetParts(batch);
       data.put(batch, MirrorData.FeedPosition.START);
       reshape(
@@ -158,6 +166,17 @@ public final class MirrorMachine {
     }
     ProductionTables old = data.mirror().tables();
     LogTail before = data.feed().applied();
+    boolean withRows = data.store().staged().containsAll(seed.localTrees());
+    Adoption earlier = data.adoption();
+    data.put(
+        batch,
+        new Adoption(
+            generation,
+            old == null ? generation : earlier == null ? 0 : earlier.firstGeneration(),
+            seed.checkpoint().holder(),
+            seed.checkpoint().manifest().id(),
+            seed.checkpoint().manifest().totalBytes(),
+            false));
     data.forgetParts(batch);
     data.put(batch, new MirrorData.FeedPosition(seed.checkpoint().tail(), data.feed().received()));
     reshape(
@@ -178,6 +197,7 @@ public final class MirrorMachine {
           }
           passOrders(reshaping, source.lastCutId());
         });
+    data.put(batch, data.lost().afterAdoption(data.branches(), withRows, data.mirror().nextId()));
     Failpoints.reach("seed.adopted");
   }
 
@@ -228,7 +248,7 @@ public final class MirrorMachine {
 
   private void applyPart(Batch batch, MirrorCommand.ApplyPart part) {
     if (isFed() && new MirrorData.Parts(part.commit(), part.from()).equals(data.parts())) {
-      data.tables().write(batch, part.changes());
+      write(batch, part.changes());
       data.put(batch, new MirrorData.Parts(part.commit(), part.from() + part.changes().size()));
     }
   }
@@ -247,11 +267,18 @@ public final class MirrorMachine {
     LogTail applied = data.feed().applied();
     for (LogEntry entry : entries) {
       if (follows(entry, applied)) {
-        data.tables().write(batch, ((LogEvent.Commit) entry.event()).changes());
+        write(batch, ((LogEvent.Commit) entry.event()).changes());
         applied = entry.tail();
       }
     }
     advance(batch, applied);
+  }
+
+  /** A mirror that was lost stays empty, since a change needs the row that it replaces. */
+  private void write(Batch batch, List<RowChange> changes) {
+    if (!data.lost().mirror()) {
+      data.tables().write(batch, changes);
+    }
   }
 
   private void advance(Batch batch, LogTail applied) {

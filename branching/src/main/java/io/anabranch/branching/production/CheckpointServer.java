@@ -69,7 +69,7 @@ final class CheckpointServer implements AutoCloseable {
         new Leases<>(host, MAX_CHECKPOINTS, folder -> Checkpoints.retire(folder, host.scheduler()));
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
-            .lend(LogServer.READERS, leases::use);
+            .serve(LogServer.READERS, leases::use);
     var checkpoints = new Allowance(host.scheduler()::nanos, CHECKPOINT_BURST);
     var inspections = new Allowance(host.scheduler()::nanos, 1);
     handlers.serve(
@@ -109,6 +109,13 @@ final class CheckpointServer implements AutoCloseable {
           if (bytes > 0 && inspections.take(period)) {
             host.inspect();
           }
+          return CompletableFuture.completedFuture(Done.DONE);
+        });
+    handlers.serve(
+        FeedRequests.RenewCheckpoint.class,
+        LogServer.READERS,
+        renew -> {
+          leases.use(renew.id());
           return CompletableFuture.completedFuture(Done.DONE);
         });
     handlers.serve(

@@ -64,7 +64,7 @@ public final class Verifier {
 
   /** Starts or watches a verification. For the loop. */
   public CompletableFuture<BranchRequests.Verification> watch(BranchRequests.Verify request) {
-    host.data().started(request.branch());
+    host.data().lost().requireRowsOf(host.data().started(request.branch()));
     Job known = jobs.get(request.verificationId());
     if (known == null && !isBuilt(request.branch())) {
       Trees.failure(host.data().store(), host.data().started(request.branch()).trees())

@@ -49,6 +49,9 @@ final class BranchDriver {
     for (int tries = 1; ; tries++) {
       seedMirror(keep);
       Failpoints.reach("catalog.branch.seeded");
+      if (paused) {
+        secureMirror();
+      }
       showCut("starting", tries);
       OptionalLong cut =
           cuts.tryCut(
@@ -101,6 +104,20 @@ final class BranchDriver {
     } while (!mirrors.stream().allMatch(MirrorReport::seeded));
   }
 
+  /**
+   * Paused rows cannot be copied again, so a shard pauses only once a majority has its mirror.
+   * Waiting for that before the cut keeps the other branches fed meanwhile.
+   */
+  private void secureMirror() {
+    while (shards.askAll(new BranchRequests.SecureMirror(Shards.POLL_MILLIS)).contains(false)) {
+      leader.checkCancelled(task);
+      leader
+          .board()
+          .show(
+              task, new ProgressBoard.Activity("copying the mirror to a majority of its replicas"));
+    }
+  }
+
   /** A branch that can never be seeded fails, and is dropped so that its name is free again. */
   private List<MirrorReport> keepMirrors(BranchRequests.KeepMirror keep) {
     try {
@@ -133,6 +150,7 @@ final class BranchDriver {
   void pause() {
     for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
       leader.checkCancelled(task);
+      secureMirror();
       showCut("pausing", tries);
       if (needsRebase(shards.askAll(new BranchRequests.Await(id, 0, 0)))) {
         // An earlier try may have paused some shards.

@@ -62,6 +62,16 @@ public final class Shards {
         .toList();
   }
 
+  /** Returns the answers of all replicas that gave one in time, whether they lead or not. */
+  public <R> List<R> askReplicas(Request<R> request, Duration patience) {
+    return IntStream.range(0, count())
+        .mapToObj(shard -> router.tellReplicas(shard, request, patience))
+        .toList()
+        .stream()
+        .flatMap(answers -> scheduler.await(answers).stream())
+        .toList();
+  }
+
   /** Returns the answers of the shards that gave one in time. */
   public <R> List<R> askWhoever(Request<R> request, Duration patience) {
     return IntStream.range(0, count())

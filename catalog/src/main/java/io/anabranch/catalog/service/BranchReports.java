@@ -19,6 +19,7 @@ import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class BranchReports {
   /** The list of branches is still given while the branch cluster is down. */
   private static final Duration LIST_PATIENCE = Duration.ofSeconds(1);
 
+  private static final Duration OUTAGE_PATIENCE = Duration.ofMillis(300);
   private static final int LISTED_MISFITS = 1_000;
   private final Leader leader;
   private final Term term;
@@ -54,14 +57,19 @@ final class BranchReports {
         state.branches().isEmpty()
             ? List.of()
             : leader.branches().askWhoever(new BranchRequests.Inspect(), LIST_PATIENCE);
+    String outage =
+        !state.branches().isEmpty() && shards.size() < leader.branches().count()
+            ? outage().orElse(null)
+            : null;
     return new BranchList(
         state.branches().values().stream()
             .filter(branch -> branch.phase() != Branch.Phase.DROPPING)
-            .map(branch -> entry(state, branch, shards))
+            .map(branch -> entry(state, branch, shards, outage))
             .toList());
   }
 
-  private BranchList.Entry entry(CatalogState state, Branch branch, List<ShardReport> shards) {
+  private BranchList.Entry entry(
+      CatalogState state, Branch branch, List<ShardReport> shards, @Nullable String outage) {
     List<BranchReport> reports = reportsOn(branch, shards);
     BranchState fed = stateOf(state, branch, reports);
     boolean complete = shards.size() == leader.branches().count();
@@ -74,7 +82,23 @@ final class BranchReports {
         state.latestMerge(branch.id()).map(Merge::state).orElse(null),
         complete ? reports.stream().mapToLong(BranchReport::lagMillis).max().orElse(0) : null,
         complete ? reports.stream().mapToLong(BranchReport::misfitRows).sum() : null,
-        problem(state, branch, fed, shards));
+        outage != null ? outage : problem(state, branch, fed, shards));
+  }
+
+  /** Returns why a shard does not answer, if one of its replicas knows. */
+  private Optional<String> outage() {
+    return leader.branches().askReplicas(new BranchRequests.Explain(), OUTAGE_PATIENCE).stream()
+        .map(BranchRequests.Outage::reason)
+        .filter(Objects::nonNull)
+        .findFirst();
+  }
+
+  private List<ShardReport> inspect() {
+    try {
+      return leader.branches().askAll(new BranchRequests.Inspect());
+    } catch (CallException e) {
+      throw new ApiException(Problem.Kind.UNAVAILABLE, outage().orElseThrow(() -> e));
+    }
   }
 
   private @Nullable String problem(
@@ -112,7 +136,7 @@ final class BranchReports {
   BranchStatus status(String name) {
     CatalogState state = term.state();
     Branch branch = Guards.branch(state, name);
-    List<ShardReport> reports = leader.branches().askAll(new BranchRequests.Inspect());
+    List<ShardReport> reports = inspect();
     List<BranchStatus.Shard> shards =
         IntStream.range(0, reports.size())
             .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard)))

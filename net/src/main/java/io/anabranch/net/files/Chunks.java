@@ -3,6 +3,7 @@ package io.anabranch.net.files;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.QuietDisk;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
@@ -26,11 +27,16 @@ final class Chunks {
   private Chunks() {}
 
   /** Asks for a piece. A receiver that resumes gives the checksum of what it holds there. */
-  record Read(String id, String file, long offset, int length, @Nullable Integer held)
+  record Read(
+      String id, String file, long offset, int length, @Nullable Integer held, boolean awaited)
       implements Request<Bytes> {
     Read {
       FileManifest.requirePlainName(file);
       Objects.checkIndex(length, BYTES + 1);
+    }
+
+    Priority priority() {
+      return awaited ? Priority.AWAITED : Priority.BEHIND;
     }
 
     @Override

@@ -12,7 +12,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Copies folders of files between the nodes of a group: checksummed, resumable and synced. */
 public final class FileTransfer {
@@ -60,18 +60,13 @@ public final class FileTransfer {
   }
 
   /**
-   * Lets the given kinds of node read folders, at full speed.
+   * Lets the given kinds of node read folders, as fast as this node's budget grants at the priority
+   * that the reader names.
    *
    * @param folders finds the folder of a manifest's id, which a peer chose. It is asked for every
    *     piece, on a pool thread, so it can renew a lease.
    */
   public Transport.Registration serve(
-      Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
-    return transport.serve(group, Chunks.Read.class, readers, (_, read) -> answer(read, folders));
-  }
-
-  /** Like {@link #serve}, but only as fast as the machine's own writes leave room for. */
-  public Transport.Registration lend(
       Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
     var places = new Semaphore(MOST_PIECES_WAITING);
     return transport.serve(
@@ -85,7 +80,7 @@ public final class FileTransfer {
           int charged = Math.max(read.length(), LEAST_BYTES_CHARGED);
           return scheduler
               .budget()
-              .admit(Priority.AWAITED, Cost.COPY, charged)
+              .admit(read.priority(), Cost.COPY, charged)
               .thenCompose(_ -> answer(read, folders))
               .whenComplete((_, _) -> places.release());
         });
@@ -106,15 +101,21 @@ public final class FileTransfer {
    * source answers, or with an UncheckedIOException. Cancelling it stops the copy within a few
    * pieces.
    *
-   * @param progress hears the bytes held so far. It may wait by the scheduler, to slow the copy.
+   * @param priority says for each piece who waits for the copy, to the budgets at both ends
+   * @param progress hears the bytes held so far
    */
   public CompletableFuture<Void> fetch(
-      List<NodeId> sources, FileManifest manifest, Path folder, LongConsumer progress) {
+      List<NodeId> sources,
+      FileManifest manifest,
+      Path folder,
+      Supplier<Priority> priority,
+      LongConsumer progress) {
     return new FolderFetch(
             new ChunkSource(transport, scheduler, group, sources),
             scheduler,
             manifest,
             folder,
+            priority,
             progress)
         .start();
   }
@@ -122,11 +123,6 @@ public final class FileTransfer {
   /** Returns where an unfinished fetch keeps its files. A caller that gives up deletes it. */
   public static Path partial(Path folder) {
     return folder.resolveSibling(folder.getFileName() + ".partial");
-  }
-
-  /** Returns the folder of the files that a fetch has finished so far, to serve them onward. */
-  public static Path finishedFiles(Path folder) {
-    return Files.exists(folder) ? folder : partial(folder).resolve(FolderFetch.WHOLE);
   }
 
   private static Bytes read(Path folder, Chunks.Read read) {

@@ -6,6 +6,8 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.base.budget.Cost;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.Done;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -29,8 +32,6 @@ import java.util.stream.IntStream;
  * resumed copy trusts the whole files and checks the others against the source, piece by piece.
  */
 final class FolderFetch {
-  static final String WHOLE = "whole";
-
   /** While one file waits for the disk, the other uses the network. */
   private static final int PARALLEL_FILES = 2;
 
@@ -47,6 +48,7 @@ final class FolderFetch {
   private final Path partial;
   private final Path pieces;
   private final Path whole;
+  private final Supplier<Priority> priority;
   private final LongConsumer progress;
   private final Queue<FileManifest.Entry> remaining;
   private final AtomicLong bytesHeld = new AtomicLong();
@@ -57,7 +59,9 @@ final class FolderFetch {
       Scheduler scheduler,
       FileManifest manifest,
       Path folder,
+      Supplier<Priority> priority,
       LongConsumer progress) {
+    this.priority = priority;
     this.source = source;
     this.scheduler = scheduler;
     this.manifest = manifest;
@@ -65,7 +69,7 @@ final class FolderFetch {
     this.progress = progress;
     partial = FileTransfer.partial(folder);
     pieces = partial.resolve("pieces");
-    whole = partial.resolve(WHOLE);
+    whole = partial.resolve("whole");
     remaining = new ConcurrentLinkedQueue<>(manifest.files());
   }
 
@@ -162,7 +166,15 @@ final class FolderFetch {
             offset + length <= resumable
                 ? onDisk(() -> Chunks.checksum(channel, offset, length))
                 : null;
-        inFlight.add(source.ask(new Chunks.Read(manifest.id(), file.name(), offset, length, held)));
+        inFlight.add(
+            source.ask(
+                new Chunks.Read(
+                    manifest.id(),
+                    file.name(),
+                    offset,
+                    length,
+                    held,
+                    priority.get() == Priority.AWAITED)));
         asked += length;
       }
       var next = inFlight.remove();
@@ -172,6 +184,7 @@ final class FolderFetch {
         onDisk(() -> write(channel, next.read().offset(), piece));
       }
       progress.accept(bytesHeld.addAndGet(next.read().length()));
+      scheduler.await(scheduler.budget().admit(priority.get(), Cost.COPY, next.read().length()));
     }
   }
 

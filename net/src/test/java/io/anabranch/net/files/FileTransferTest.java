@@ -65,7 +65,11 @@ class FileTransferTest {
   private void fetch(String id, NodeId... sources) {
     scheduler.await(
         receiver.fetch(
-            List.of(sources), FileManifest.of(id, original), parent.resolve("copy"), _ -> {}));
+            List.of(sources),
+            FileManifest.of(id, original),
+            parent.resolve("copy"),
+            () -> Priority.AWAITED,
+            _ -> {}));
   }
 
   private void fetchPart() {
@@ -110,7 +114,7 @@ class FileTransferTest {
     var lender = new NodeId("lender");
     new FileTransfer(
             network.join(lender, NodeKind.PRODUCTION_SHARD), busy, FileTransfer.Purpose.SEED, 0)
-        .lend(Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original));
+        .serve(Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original));
     long start = scheduler.nanos();
     spent.spend(Priority.AWAITED, Cost.COPY, 80 << 20);
     fetch("a", lender);
@@ -143,13 +147,17 @@ class FileTransferTest {
     var copy =
         transfer(new NodeId("gateway"), NodeKind.BRANCH_GATEWAY)
             .fetch(
-                List.of(SOURCE), FileManifest.of("a", original), parent.resolve("copy"), _ -> {});
+                List.of(SOURCE),
+                FileManifest.of("a", original),
+                parent.resolve("copy"),
+                () -> Priority.AWAITED,
+                _ -> {});
     assertThatThrownBy(() -> scheduler.await(copy)).isInstanceOf(CallException.Refused.class);
   }
 
   @Test
   void namesCannotLeaveTheFolder() {
-    assertThatThrownBy(() -> new Chunks.Read("a", "../key", 0, 1, null))
+    assertThatThrownBy(() -> new Chunks.Read("a", "../key", 0, 1, null, true))
         .hasMessageContaining("not a file name");
   }
 }

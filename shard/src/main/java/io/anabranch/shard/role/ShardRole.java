@@ -91,6 +91,16 @@ public interface ShardRole extends AutoCloseable {
   /** Runs after batches were committed, on every replica. */
   void applied();
 
+  /** Returns whether a peer's state should replace this replica's. Any thread. */
+  default boolean wantsSnapshot() {
+    return false;
+  }
+
+  /** Says in an operator's words what the role keeps this replica waiting for. Any thread. */
+  default @Nullable String waiting() {
+    return null;
+  }
+
   /** Runs when this replica leads and has applied its whole log. */
   void startLeading();
 

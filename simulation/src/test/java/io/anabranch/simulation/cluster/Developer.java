@@ -123,6 +123,22 @@ final class Developer {
     }
   }
 
+  /** Writes on a new branch, perhaps alters it, and goes on to the merge after a mishap. */
+  void workThrough(Runnable mishap) {
+    create(CHANGED);
+    application.noteOnBranch(CHANGED);
+    if (world.chance(0.5)) {
+      alter();
+    }
+    application.noteOnBranch(CHANGED);
+    look(CHANGED);
+    mishap.run();
+    look(CHANGED);
+    browse();
+    alter();
+    merge();
+  }
+
   private void verify(String branch) {
     Verification verification =
         client.callUntil(Endpoint.VERIFY, branch, Messages.Empty.EMPTY, Verification::finished);

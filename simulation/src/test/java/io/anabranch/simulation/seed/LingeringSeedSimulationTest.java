@@ -6,12 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.reflect.Reflection;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
-import io.anabranch.branching.feed.SeedCopier;
-import io.anabranch.branching.log.FeedRequests;
-import io.anabranch.branching.log.LogTail;
-import io.anabranch.branching.mirror.MirrorState;
-import io.anabranch.branching.placement.ProductionTables;
-import io.anabranch.branching.placement.Tables;
+import io.anabranch.base.budget.Priority;
+import io.anabranch.branching.seed.SeedFiles;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.files.FileManifest;
@@ -54,18 +50,14 @@ class LingeringSeedSimulationTest {
     Loop loop = process.loop("shard");
     Store store = storage.open(world.folder().resolve("store"), loop);
     Path seeds = world.folder().resolve("seeds");
-    var copier =
-        new SeedCopier(
+    var files =
+        new SeedFiles(
             host(process, loop, store, world.folder()),
-            network.join(process, FAST, NodeKind.BRANCH_SHARD),
-            List.of(FAST, SLOW));
+            network.join(process, FAST, NodeKind.BRANCH_SHARD));
     store.export(seeds.resolve("seed"), List.of());
     var manifest = FileManifest.of("seed", seeds.resolve("seed"));
-    var checkpoint =
-        new FeedRequests.Checkpoint(
-            new NodeId("production"), manifest, LogTail.START, ProductionTables.NONE);
-    copier.follow(new MirrorState.Seed(1, checkpoint, Tables.NONE, Map.of(), Map.of()));
-    copier.follow(null);
+    files.use("seed");
+    files.use(null);
 
     var slow =
         new FileTransfer(
@@ -76,7 +68,7 @@ class LingeringSeedSimulationTest {
     for (int read = 0; read < 6; read++) {
       process.sleep(Duration.ofSeconds(15));
       Path copy = world.folder().resolve("copy-" + read);
-      process.await(slow.fetch(List.of(FAST), manifest, copy, _ -> {}));
+      process.await(slow.fetch(List.of(FAST), manifest, copy, () -> Priority.BEHIND, _ -> {}));
       assertThat(FileManifest.of("seed", copy)).isEqualTo(manifest);
     }
 
@@ -84,7 +76,12 @@ class LingeringSeedSimulationTest {
     assertThat(Folders.list(seeds)).isEmpty();
     assertThatThrownBy(() ->
             process.await(
-                slow.fetch(List.of(FAST), manifest, world.folder().resolve("late"), _ -> {})))
+                slow.fetch(
+                    List.of(FAST),
+                    manifest,
+                    world.folder().resolve("late"),
+                    () -> Priority.BEHIND,
+                    _ -> {})))
         .isInstanceOf(FileTransfer.SourceGoneException.class);
   }
 

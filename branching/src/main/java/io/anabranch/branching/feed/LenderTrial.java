@@ -1,0 +1,113 @@
+package io.anabranch.branching.feed;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Scheduler;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.seed.SeedCopier;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out whether another production follower would lend a seed sooner. Two replicas hold
+ * different files, so leaving a lender means starting again. Only a trial can tell a slow lender or
+ * link from a slow receiver, so a long copy makes one as it starts, and another whenever its speed
+ * has halved. One task uses it at a time.
+ */
+final class LenderTrial {
+  private static final Logger LOG = LoggerFactory.getLogger(LenderTrial.class);
+  private static final Duration RUN_UP = Duration.ofMillis(500);
+  private static final Duration WINDOW = Duration.ofSeconds(1);
+
+  /** A trial costs production a flush, which a copy that is nearly done cannot repay. */
+  private static final double LEAST_SECONDS_LEFT = 6;
+
+  /** Speeds measured over one second are rough, so a rival must win clearly. */
+  private static final double MARGIN = 0.8;
+
+  private static final int MOST_IDLE_WINDOWS = 30;
+
+  private final Scheduler scheduler;
+  private final ProductionLink production;
+  private final SeedCopier copier;
+  private double speedOfLastWinner = Double.POSITIVE_INFINITY;
+
+  LenderTrial(Scheduler scheduler, ProductionLink production, SeedCopier copier) {
+    this.scheduler = scheduler;
+    this.production = production;
+    this.copier = copier;
+  }
+
+  /** Watches a copy for as long as it is wanted, and returns a checkpoint that would beat it. */
+  Optional<FeedRequests.Checkpoint> watch(MirrorState.Seed seed, BooleanSupplier wanted) {
+    long total = seed.checkpoint().manifest().totalBytes();
+    scheduler.sleep(RUN_UP);
+    int idleWindows = 0;
+    while (wanted.getAsBoolean() && copier.bytesCopied() < total) {
+      Speedometer alone = new Speedometer(copier.bytesCopied());
+      scheduler.sleep(WINDOW);
+      double speed = alone.read(copier.bytesCopied());
+      idleWindows = speed > 0 ? 0 : idleWindows + 1;
+      boolean due = speed < speedOfLastWinner / 2 || idleWindows > MOST_IDLE_WINDOWS;
+      if (due
+          && wanted.getAsBoolean()
+          && total - copier.bytesCopied() > LEAST_SECONDS_LEFT * speed) {
+        idleWindows = 0;
+        speedOfLastWinner = speed;
+        Optional<FeedRequests.Checkpoint> rival = production.leaseRival(seed.checkpoint().holder());
+        if (rival.isPresent() && wins(rival.get(), total, speed)) {
+          return rival;
+        }
+        rival.ifPresent(production::release);
+      }
+    }
+    speedOfLastWinner = Double.POSITIVE_INFINITY;
+    return Optional.empty();
+  }
+
+  /** The copy goes on meanwhile, and what the rival sends is kept if it wins. */
+  private boolean wins(FeedRequests.Checkpoint rival, long total, double speedAlone) {
+    Failpoints.reach("seed.trial");
+    AtomicLong held = new AtomicLong();
+    CompletableFuture<Void> fetch =
+        copier.tryOut(rival, bytes -> held.accumulateAndGet(bytes, Math::max));
+    scheduler.sleep(RUN_UP);
+    Speedometer ours = new Speedometer(copier.bytesCopied());
+    Speedometer theirs = new Speedometer(held.get());
+    scheduler.sleep(WINDOW);
+    fetch.cancel(false);
+    double speedBeside = ours.read(copier.bytesCopied());
+    double speed = Math.max(speedAlone, speedBeside);
+    // What the rival took from the copy shows a limit of this machine, which it would have alone.
+    double rivalSpeed = theirs.read(held.get()) + speed - speedBeside;
+    double secondsLeft = (total - copier.bytesCopied()) / Math.max(1, speed);
+    double rivalSeconds = (rival.manifest().totalBytes() - held.get()) / Math.max(1, rivalSpeed);
+    boolean wins = held.get() > 0 && rivalSeconds + WINDOW.toSeconds() < MARGIN * secondsLeft;
+    speedOfLastWinner = wins ? rivalSpeed : speed;
+    LOG.info(
+        "The seed comes at {} MB/s, and would come from {} at {} MB/s",
+        Math.round(speed / 1e6),
+        rival.holder(),
+        Math.round(rivalSpeed / 1e6));
+    return wins;
+  }
+
+  /** Measures bytes a second from its making. */
+  private final class Speedometer {
+    private final long startNanos = scheduler.nanos();
+    private final long startBytes;
+
+    Speedometer(long startBytes) {
+      this.startBytes = startBytes;
+    }
+
+    double read(long bytes) {
+      return Math.max(0, bytes - startBytes) * 1e9 / Math.max(1, scheduler.nanos() - startNanos);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.anabranch.branching.mirror;
+
+import com.google.common.collect.Sets;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.Hold;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.store.FreezeId;
+import io.anabranch.store.TreeId;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this store lacks because it adopted a seed of which no copy was left. Such a store applies
+ * the log to an empty mirror, which keeps the own writes, the schemas and P, until the next seed
+ * brings the rows back. Unlike the rest of the state, this may differ between replicas, so it
+ * decides what is answered and never what a command does to that state.
+ *
+ * @param since while the mirror is empty, the first id that was given out after it was lost
+ * @param freezes those that were made of an empty mirror
+ * @param hiddenKeys lists of replaced rows that could not be carried over a change of production's
+ *     key, for lack of the rows that relate the two keys
+ */
+public record LostRows(@Nullable Long since, Set<FreezeId> freezes, Set<TreeId> hiddenKeys) {
+  public static final String MIRROR_LOST =
+      "the only copy of a shard's mirror was lost, and production is being copied again";
+
+  static final LostRows NONE = new LostRows(null, Set.of(), Set.of());
+
+  public boolean mirror() {
+    return since != null;
+  }
+
+  /** Returns whether production's rows are missing from what the branch reads. */
+  public boolean rowsOf(Branch branch) {
+    return mirror() || (branch.hold() != null && freezes.contains(branch.hold().freeze()));
+  }
+
+  /** Throws unless this store can say which rows a branch shows. */
+  public void requireRowsOf(Branch branch) {
+    if (rowsOf(branch)) {
+      throw new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          mirror() || branch.feeding() != BranchRequests.Feeding.NEEDS_REBASE
+              ? MIRROR_LOST
+              : "the only copy of the branch's old rows on one shard was lost; rebase the branch");
+    }
+    if (hiddenKeysOf(branch)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "production changed a primary key while the only copy of a shard's mirror was lost, so"
+              + " the rows that this branch replaced cannot be found; reset the branch");
+    }
+  }
+
+  public boolean hiddenKeysOf(Branch branch) {
+    return !hiddenKeys.isEmpty()
+        && !Collections.disjoint(hiddenKeys, branch.overlay().hidden().values());
+  }
+
+  /** Returns what is lost once another seed is adopted, with its rows or without. */
+  LostRows afterAdoption(Stream<Branch> branches, boolean withRows, long nextId) {
+    Set<FreezeId> empty = new HashSet<>();
+    branches
+        .map(Branch::hold)
+        .filter(Objects::nonNull)
+        .map(Hold::freeze)
+        .filter(freeze -> freezes.contains(freeze) || (since != null && freeze.value() >= since))
+        .forEach(empty::add);
+    return new LostRows(withRows ? null : nextId, empty, hiddenKeys);
+  }
+
+  LostRows withHiddenKeys(TreeId tree) {
+    return new LostRows(since, freezes, Set.copyOf(Sets.union(hiddenKeys, Set.of(tree))));
+  }
+}

@@ -1,0 +1,104 @@
+package io.anabranch.branching.seed;
+
+import io.anabranch.branching.branch.Base;
+import io.anabranch.branching.branch.BaseTable;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.mirror.LostRows;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A branch whose seed is not secured, or whose rows this replica has lost. It reads nothing that is
+ * lost, and holds back a switch that the seed's state does not allow yet.
+ */
+public record GuardedDatabase(Database below, Branch branch, LostRows lost, boolean maySwitch)
+    implements Database {
+  /** Returns the database itself if it needs no guard. */
+  public static Database of(Database database, Branch branch, MirrorData data) {
+    LostRows lost = data.lost();
+    boolean empty = lost.rowsOf(branch);
+    Branch.Pending pending = branch.pending();
+    boolean maySwitch =
+        (data.isSecured() || !switchesToOwnKey(branch))
+            && !lost.mirror()
+            && (!empty || (pending != null && pending.live()));
+    return maySwitch && !empty && !lost.hiddenKeysOf(branch)
+        ? database
+        : new GuardedDatabase(database, branch, lost, maySwitch);
+  }
+
+  /**
+   * Under a key of its own, a branch's write looks up the production rows that it replaces. Such a
+   * write could not be applied again without the mirror, so a majority must have that first.
+   */
+  public static boolean hasOwnKey(@Nullable Base base) {
+    return base != null && !base.tables().values().stream().allMatch(BaseTable::keepsKey);
+  }
+
+  static boolean switchesToOwnKey(Branch branch) {
+    return branch.pending() != null && hasOwnKey(branch.pending().base());
+  }
+
+  @Override
+  public Schema schema() {
+    return below.schema();
+  }
+
+  @Override
+  public TableReader table(TableId table, StoreReader store) {
+    lost.requireRowsOf(branch);
+    return below.table(table, store);
+  }
+
+  @Override
+  public Set<IndexId> unfinishedIndexes(TableId table, StoreReader store) {
+    return below.unfinishedIndexes(table, store);
+  }
+
+  @Override
+  public int rowCost(TableId table) {
+    return below.rowCost(table);
+  }
+
+  @Override
+  public TableReader shadow(TableId table, StoreReader store) {
+    return below.shadow(table, store);
+  }
+
+  @Override
+  public boolean switchPlanned() {
+    return maySwitch && below.switchPlanned();
+  }
+
+  @Override
+  public boolean hasMisfits(TableId table, StoreReader store) {
+    return below.hasMisfits(table, store);
+  }
+
+  @Override
+  public Set<TreeId> switchTrees() {
+    return below.switchTrees();
+  }
+
+  @Override
+  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+    return below.switchMisfits(store, limit);
+  }
+
+  @Override
+  public List<SwitchRequests.TableSize> sizes(Store store) {
+    return below.sizes(store);
+  }
+}

@@ -1,0 +1,265 @@
+package io.anabranch.branching.seed;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Priority;
+import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.support.Checkpoints;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets one seed into one store. Until the log adopts the seed, only the leader copies, from
+ * production. Afterwards the others fill in behind it. Any thread may ask how it stands.
+ */
+final class SeedCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(SeedCopy.class);
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration RETRY = Duration.ofMillis(500);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+
+  final MirrorState.Seed seed;
+  final Store store;
+  private final ShardHost host;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final SeedFiles files;
+  private final SeedPeers peers;
+  private final BooleanSupplier awaited;
+  private final SeedSources sources;
+  private final Progress progress;
+  private volatile boolean staged;
+  private volatile CompletableFuture<Void> woken = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
+  private volatile SeedSources.@Nullable Step step;
+  private volatile @Nullable RuntimeException failure;
+  private volatile boolean leading;
+  private volatile boolean adopted;
+  private volatile boolean stopped;
+  private volatile boolean onlyHope;
+  private boolean lenderSpoiled;
+
+  SeedCopy(
+      MirrorState.Seed seed,
+      ShardHost host,
+      Transport transport,
+      SeedFiles files,
+      SeedPeers peers,
+      BooleanSupplier awaited) {
+    this.awaited = awaited;
+    this.seed = seed;
+    this.host = host;
+    this.transport = transport;
+    this.files = files;
+    this.peers = peers;
+    store = host.store();
+    scheduler = host.scheduler();
+    progress = new Progress(scheduler);
+    sources = new SeedSources(scheduler, peers.all(), peers.before(), lender());
+    staged = store.staged().containsAll(seed.localTrees());
+  }
+
+  String id() {
+    return seed.checkpoint().manifest().id();
+  }
+
+  private NodeId lender() {
+    return seed.checkpoint().holder();
+  }
+
+  /** Returns whether the seed's trees are durably in the store. */
+  boolean isStaged() {
+    return staged;
+  }
+
+  long bytesCopied() {
+    return staged ? seed.checkpoint().manifest().totalBytes() : progress.bytes();
+  }
+
+  @Nullable RuntimeException failure() {
+    return failure;
+  }
+
+  /** Returns what the replica is doing to get a seed that was adopted without it. */
+  SeedSources.@Nullable Step step() {
+    return staged ? null : step;
+  }
+
+  /** Returns whether the shard stands still for this copy, since no peer that answers has rows. */
+  boolean isOnlyHope() {
+    return onlyHope;
+  }
+
+  void setLeading(boolean now) {
+    leading = now;
+    if (!isNeeded()) {
+      fetch.cancel(false);
+    }
+    woken.complete(null);
+  }
+
+  void setAdopted() {
+    adopted = true;
+    woken.complete(null);
+  }
+
+  void stop() {
+    stopped = true;
+    fetch.cancel(false);
+    woken.complete(null);
+  }
+
+  private boolean isNeeded() {
+    return !stopped && (leading || adopted);
+  }
+
+  Done run() {
+    boolean flushed = false;
+    while (!stopped && !staged && !(step instanceof SeedSources.GoWithout)) {
+      try {
+        woken = new CompletableFuture<>();
+        if (!flushed) {
+          scheduler.await(scheduler.offload(this::flush));
+          flushed = true;
+        } else if (adopted) {
+          fillIn();
+        } else if (leading && !lenderSpoiled) {
+          copyFrom(lender());
+        } else if (!stopped) {
+          scheduler.await(woken);
+        }
+      } catch (CancellationException _) {
+        // The copy is no longer wanted. What has arrived stays, in case it is wanted again.
+      } catch (RuntimeException e) {
+        failed(e);
+        scheduler.sleep(RETRY);
+      }
+    }
+    failure = null;
+    return Done.DONE;
+  }
+
+  /**
+   * Keeps the seed in the state that a crash returns to, so that neither its files nor its trees
+   * are swept.
+   */
+  private Done flush() {
+    store.flush();
+    return Done.DONE;
+  }
+
+  private void fillIn() {
+    Map<NodeId, SeedRequests.Answer> answers =
+        scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
+    onlyHope = answers.values().stream().noneMatch(SeedRequests.Answer::hasRows);
+    SeedSources.Step next = sources.next(answers);
+    step = next;
+    switch (next) {
+      case SeedSources.Copy(NodeId source) -> {
+        Failpoints.reach("seed.filling");
+        try {
+          copyFrom(source);
+          Failpoints.reach("seed.filled");
+        } catch (CallException | FileTransfer.SourceGoneException _) {
+          sources.failed(source);
+        }
+      }
+      case SeedSources.AwaitTurn _ -> scheduler.sleep(POLL);
+      case SeedSources.TakeSnapshot _, SeedSources.AwaitPeers _ -> scheduler.sleep(RETRY);
+      case SeedSources.GoWithout _ -> {
+        LOG.warn("Shard {} goes on without the rows of a seed that no replica has", host.shard());
+        Failpoints.reach("seed.given-up");
+        host.loop().execute(host::retryApply);
+      }
+    }
+  }
+
+  private void copyFrom(NodeId source) {
+    try {
+      download(source);
+      scheduler.await(SeedCopier.discardStaged(host, store));
+      scheduler.await(scheduler.offload(this::stage));
+    } catch (StoreException e) {
+      if (StoreException.isDamage(e)) {
+        spoil(source);
+      }
+      throw e;
+    }
+    staged = true;
+    host.loop().execute(host::retryApply);
+  }
+
+  private void download(NodeId source) {
+    progress.touch();
+    CompletableFuture<Void> running =
+        files.fetch(source, seed.checkpoint().manifest(), this::priority, this::received);
+    fetch = running;
+    while (!running.isDone()) {
+      if (!isNeeded()) {
+        running.cancel(false);
+      } else if (adopted && !progress.moving()) {
+        running.cancel(false);
+        throw new CallException.NotDelivered(source + " has stopped sending");
+      }
+      CompletableFuture<Void> timer = scheduler.after(RETRY);
+      scheduler.await(CompletableFuture.anyOf(running.exceptionally(_ -> null), timer));
+      timer.cancel(false);
+    }
+    scheduler.await(running);
+  }
+
+  private Priority priority() {
+    return !adopted || onlyHope || awaited.getAsBoolean() ? Priority.AWAITED : Priority.BEHIND;
+  }
+
+  private void received(long held) {
+    progress.touch();
+    if (progress.reach(held)) {
+      failure = null;
+    }
+  }
+
+  private Done stage() {
+    Failpoints.reach("seed.copied");
+    try {
+      Checkpoints.stage(store, files.folder(id()), seed.trees());
+    } catch (StoreException e) {
+      Folders.delete(files.folder(id()));
+      throw e;
+    }
+    Failpoints.reach("seed.staged");
+    return Done.DONE;
+  }
+
+  /** Damaged files are not copied twice. A leader begins another seed instead. */
+  private void spoil(NodeId source) {
+    sources.spoiled(source);
+    if (source.equals(lender())) {
+      lenderSpoiled = true;
+      transport.call(source, host.shard(), new FeedRequests.InspectFiles(), REPORT_TIMEOUT);
+    }
+  }
+
+  private void failed(RuntimeException cause) {
+    if (failure == null && !stopped) {
+      LOG.warn("Shard {} cannot copy its seed: {}", host.shard(), cause.toString());
+    }
+    failure = cause;
+  }
+}

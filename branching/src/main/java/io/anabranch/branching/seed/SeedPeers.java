@@ -1,0 +1,58 @@
+package io.anabranch.branching.seed;
+
+import io.anabranch.base.Futures;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The other replicas of a branch shard. Any thread. */
+final class SeedPeers {
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  private final Transport transport;
+  private final int shard;
+  private final List<NodeId> others;
+  private final List<NodeId> before;
+
+  SeedPeers(Transport transport, int shard, List<NodeId> replicas) {
+    this.transport = transport;
+    this.shard = shard;
+    others = replicas.stream().filter(replica -> !replica.equals(transport.self())).toList();
+    before = replicas.subList(0, replicas.indexOf(transport.self()));
+  }
+
+  List<NodeId> all() {
+    return others;
+  }
+
+  /** Returns those whose turn to copy comes before this replica's. */
+  List<NodeId> before() {
+    return before;
+  }
+
+  /** Returns whether this replica and so many others are a majority. */
+  boolean isMajorityWith(long count) {
+    return 2 * (count + 1) > others.size() + 1;
+  }
+
+  /** Returns the answers that come in time. */
+  CompletableFuture<Map<NodeId, SeedRequests.Answer>> ask(Request<SeedRequests.Answer> request) {
+    return Futures.successes(
+            others.stream()
+                .map(peer ->
+                    transport
+                        .call(peer, shard, request, TIMEOUT)
+                        .thenApply(answer -> Map.entry(peer, answer)))
+                .toList())
+        .thenApply(entries -> {
+          Map<NodeId, SeedRequests.Answer> answers = new LinkedHashMap<>();
+          entries.forEach(entry -> answers.put(entry.getKey(), entry.getValue()));
+          return answers;
+        });
+  }
+}

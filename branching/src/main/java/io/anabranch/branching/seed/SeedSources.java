@@ -1,0 +1,100 @@
+package io.anabranch.branching.seed;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.branching.seed.SeedRequests.Answer;
+import io.anabranch.branching.seed.SeedRequests.Holding;
+import io.anabranch.net.NodeId;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides where a replica gets a seed that the log has adopted without it: from a peer's files,
+ * else from production's checkpoint, else in a snapshot. It goes on without the rows only if every
+ * replica says that it has none, since a silent one may hold rows that cannot be made again.
+ */
+final class SeedSources {
+  /** What to do next. */
+  sealed interface Step {}
+
+  /** Copies the files. */
+  record Copy(NodeId source) implements Step {}
+
+  /** Lets an earlier replica finish first, which makes a majority in half the time. */
+  record AwaitTurn() implements Step {}
+
+  /** Asks the leader for a snapshot. */
+  record TakeSnapshot() implements Step {}
+
+  /** Waits for replicas that may have the rows. */
+  record AwaitPeers(List<NodeId> silent) implements Step {}
+
+  /** Adopts the seed without its rows. */
+  record GoWithout() implements Step {}
+
+  private final Scheduler scheduler;
+  private final List<NodeId> peers;
+  private final List<NodeId> before;
+  private final NodeId lender;
+  private final Map<NodeId, Progress> progress = new HashMap<>();
+  private final Set<NodeId> spoiled = new HashSet<>();
+  private final Set<NodeId> failed = new HashSet<>();
+
+  SeedSources(Scheduler scheduler, List<NodeId> peers, List<NodeId> before, NodeId lender) {
+    this.scheduler = scheduler;
+    this.peers = peers;
+    this.before = before;
+    this.lender = lender;
+  }
+
+  /** Passes a source over until all others have been tried. */
+  void failed(NodeId source) {
+    failed.add(source);
+  }
+
+  /** Passes a source over for good, since its files arrived damaged. */
+  void spoiled(NodeId source) {
+    spoiled.add(source);
+  }
+
+  Step next(Map<NodeId, Answer> answers) {
+    if (answers.values().stream().anyMatch(answer -> answer.holding() == Holding.DELETED)) {
+      return new GoWithout();
+    }
+    if (before.stream().anyMatch(peer -> isCopying(peer, answers))) {
+      return new AwaitTurn();
+    }
+    // The last in the list is the least likely to lead, and so has the most time to spare.
+    for (NodeId peer : peers.reversed()) {
+      Answer answer = answers.get(peer);
+      if (answer != null && answer.holding() == Holding.FILES && isUsable(peer)) {
+        return new Copy(peer);
+      }
+    }
+    if (isUsable(lender)) {
+      return new Copy(lender);
+    }
+    failed.clear();
+    if (answers.values().stream().anyMatch(Answer::hasRows)) {
+      return new TakeSnapshot();
+    }
+    List<NodeId> silent = peers.stream().filter(peer -> !answers.containsKey(peer)).toList();
+    return silent.isEmpty() ? new GoWithout() : new AwaitPeers(silent);
+  }
+
+  private boolean isUsable(NodeId source) {
+    return !failed.contains(source) && !spoiled.contains(source);
+  }
+
+  private boolean isCopying(NodeId peer, Map<NodeId, Answer> answers) {
+    Answer answer = answers.get(peer);
+    if (answer == null || answer.holding() != Holding.NOTHING) {
+      return false;
+    }
+    Progress known = progress.computeIfAbsent(peer, _ -> new Progress(scheduler));
+    known.reach(answer.bytesCopied());
+    return known.moving();
+  }
+}

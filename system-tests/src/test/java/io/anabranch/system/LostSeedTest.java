@@ -1,0 +1,115 @@
+package io.anabranch.system;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.anabranch.base.DurableFiles;
+import io.anabranch.testkit.cluster.Failpoint;
+import io.anabranch.testkit.cluster.NodeStatus;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A branch works on one complete replica, and loses nothing of its own with that replica. */
+class LostSeedTest {
+  private static final String SUM = "SELECT count(*), sum(n) FROM t";
+  private static final String WITH_OWN_WRITES = "999|1004";
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 3);
+
+  @BeforeAll
+  static void load() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE later (id bigint PRIMARY KEY)",
+        "INSERT INTO t SELECT i, 1 FROM generate_series(1, 1000) i");
+  }
+
+  @Test
+  void theShardWaitsForItsOnlyCopyAndThenSeedsAgain() throws Exception {
+    NodeStatus only;
+    long position;
+    try (var _ = new SteadyWriter(cluster, "later", "INSERT INTO later VALUES (?)")) {
+      try (var _ = branchOnOneReplica("lost")) {
+        only = cluster.leader("branch", 0);
+        position = position("lost");
+        cluster.kill(only);
+        for (NodeStatus node : cluster.nodes()) {
+          if (node.cluster().equals("production") && !node.shards().isEmpty()) {
+            DurableFiles.delete(node.dataDir().resolve("shard-0/role/lent"));
+          }
+        }
+      }
+      String reason = "waits for " + only.id() + ", which may hold the only copy";
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() -> {
+            assertThat(cluster.run("status").output()).contains(reason);
+            assertThat(cluster.run("branch", "list").output()).contains(reason);
+          });
+      DurableFiles.delete(only.dataDir());
+      cluster.up();
+      assertThat(firstAnswer("lost")).containsExactly(WITH_OWN_WRITES);
+    }
+    assertThat(position("lost")).isGreaterThanOrEqualTo(position);
+    cluster.ok("branch", "verify", "lost");
+    cluster.ok("branch", "drop", "lost");
+  }
+
+  @Test
+  void aPauseWaitsForAMajorityAndOutlivesTheFirstCopy() throws Exception {
+    CompletableFuture<?> paused;
+    try (var _ = branchOnOneReplica("paused")) {
+      paused = CompletableFuture.runAsync(() -> cluster.ok("branch", "pause", "paused"));
+      await().during(Duration.ofSeconds(2)).until(() -> !paused.isDone());
+    }
+    paused.join();
+    cluster.execute(PRODUCTION, "UPDATE t SET n = 2 WHERE id = 500");
+    NodeStatus first = cluster.leader("branch", 0);
+    cluster.kill(first);
+    DurableFiles.delete(first.dataDir());
+
+    assertThat(firstAnswer("paused")).containsExactly(WITH_OWN_WRITES);
+    cluster.execute(PRODUCTION, "UPDATE t SET n = 1 WHERE id = 500");
+    cluster.up();
+    cluster.ok("branch", "drop", "paused");
+  }
+
+  /** Writes on a new branch and alters it, while both followers are held until the close. */
+  private static Failpoint branchOnOneReplica(String name) throws IOException, SQLException {
+    Failpoint first = cluster.freezeAt("seed.filling");
+    var created = CompletableFuture.runAsync(() -> cluster.ok("branch", "create", name));
+    long one = first.awaitReached();
+    Failpoint second = cluster.freezeAt("seed.filling");
+    await().atMost(Duration.ofMinutes(1)).until(() -> second.awaitReached() != one);
+    created.join();
+    cluster.execute(
+        name,
+        "DELETE FROM t WHERE id = 1",
+        "ALTER TABLE t ALTER n TYPE bigint",
+        "UPDATE t SET n = 6 WHERE id = 2");
+    assertThat(cluster.query(name, SUM)).containsExactly(WITH_OWN_WRITES);
+    return second;
+  }
+
+  private static List<String> firstAnswer(String branch) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .until(() -> cluster.query(branch, SUM), _ -> true);
+  }
+
+  private static long position(String branch) {
+    long position =
+        cluster.ok("branch", "status", branch).at("/shards/0/applied_position").asLong();
+    assertThat(position).isPositive();
+    return position;
+  }
+}
