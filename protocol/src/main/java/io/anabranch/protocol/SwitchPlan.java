@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param discardsOwnRows true if the switch is a branch's reset
  * @param defersBuild true if a branch swaps as soon as it knows that its rows fit, and builds its
  *     tables afterwards
+ * @param keepsIndexes true if production keeps the indexes that the change does not touch. Replicas
+ *     must agree on that, also where one replays a plan of a release that kept none.
  */
 public record SwitchPlan(
     long fromVersion,
@@ -20,19 +22,20 @@ public record SwitchPlan(
     @Nullable Anchor anchor,
     @Nullable Set<TableId> mustBeEmpty,
     @Nullable Boolean discardsOwnRows,
-    @Nullable Boolean defersBuild) {
+    @Nullable Boolean defersBuild,
+    @Nullable Boolean keepsIndexes) {
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null);
+    this(fromVersion, change, anchor, null, null, null, true);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
-    return new SwitchPlan(fromVersion, change, anchor, null, null, true);
+    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
-    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null);
+    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null, null);
   }
 
   public boolean resets() {

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * branches share what they have in common, and how a mirror adopts a branch's table for a merge.
  */
 public final class ForestDraft {
-  private static final Comparator<TreeId> BY_ID = Comparator.comparingLong(TreeId::value);
+  static final Comparator<TreeId> BY_ID = Comparator.comparingLong(TreeId::value);
   private final Map<TreeId, TreeDef> definitions = new HashMap<>();
   private final Map<TreeDef, TreeId> derivedTrees = new HashMap<>();
   private long nextId;

@@ -29,9 +29,7 @@ public record ProductionTables(
       case LogEvent.Commit _ -> throw new IllegalArgumentException("a commit changes only rows");
       case LogEvent.Marker(long cutId) ->
           new ProductionTables(current, shadow, Math.max(cutId, lastCutId), largeCommits);
-      case LogEvent.BuildStarted(SchemaChange change) ->
-          new ProductionTables(
-              current, new Shadow(change, current.shadow(draft, change)), lastCutId, largeCommits);
+      case LogEvent.BuildStarted(SchemaChange change) -> begin(change, draft, false);
       case LogEvent.BuildCancelled _ ->
           new ProductionTables(current, null, lastCutId, largeCommits);
       case LogEvent.Swapped _ ->
@@ -39,6 +37,12 @@ public record ProductionTables(
       case LogEvent.LargeBegun _ -> withLargeCommits(largeCommitsOpen() + 1);
       case LogEvent.LargeEnded _ -> withLargeCommits(largeCommitsOpen() - 1);
     };
+  }
+
+  /** Starts a switch, whose shadows may keep the indexes that the change does not touch. */
+  public ProductionTables begin(SchemaChange change, ForestDraft draft, boolean keepsIndexes) {
+    Shadow started = new Shadow(change, current.shadow(draft, change, keepsIndexes));
+    return new ProductionTables(current, started, lastCutId, largeCommits);
   }
 
   /** While this is above zero, the trees hold part of a transaction. */

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import io.anabranch.model.schema.Index;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -39,6 +40,11 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
 
   /** Returns these tables after a change, with shadows for whatever must be built. */
   public Tables shadow(ForestDraft draft, SchemaChange change) {
+    return shadow(draft, change, false);
+  }
+
+  /** Does the same, and may leave in place the {@link KeptIndexes}. */
+  Tables shadow(ForestDraft draft, SchemaChange change, boolean keepsIndexes) {
     Map<TableId, Placement> next = new HashMap<>(placements);
     for (TableChange table : change.tables()) {
       switch (table) {
@@ -46,9 +52,11 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         case TableChange.Dropped(Table before) -> next.remove(before.id());
         case TableChange.Altered(Table before, Table after, RowMapping rows) -> {
           next.remove(before.id());
-          next.put(
-              after.id(),
-              new Placer(draft::derive).stored(before, placement(before.id()).rows(), after, rows));
+          Placement source = placement(before.id());
+          Placer placer =
+              new Placer(
+                  keepsIndexes ? new KeptIndexes(draft, source, rows)::derive : draft::derive);
+          next.put(after.id(), placer.stored(before, source.rows(), after, rows));
         }
       }
     }
@@ -61,9 +69,22 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
     for (Table table : schema.tables()) {
       Placement placement = placement(table.id());
       draft.define(placement.rows(), new TreeDef.Root(table.layout()));
+      table.indexes().forEach(index -> follow(draft, placement, index));
       promoted.put(table.id(), new Placement(placement.rows(), placement.indexes(), List.of()));
     }
     return new Tables(schema, promoted);
+  }
+
+  /** Makes an index that was kept follow the new rows. */
+  private static void follow(ForestDraft draft, Placement placement, Index index) {
+    TreeId tree = placement.index(index.id());
+    if (draft.definition(tree) instanceof TreeDef.Entries kept
+        && !kept.source().equals(placement.rows())) {
+      draft.define(
+          tree,
+          new TreeDef.Entries(
+              placement.rows(), null, index.parts(), index.predicate(), index.unique()));
+    }
   }
 
   public Set<TreeId> trees() {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEntry;
@@ -31,16 +32,34 @@ final class ProductionData {
     static final State NONE = new State(ProductionTables.NONE, 1);
   }
 
+  /** An event, and how to place a switch that it starts, which the log leaves to each reader. */
+  record Step(LogEvent event, boolean keepsIndexes) {
+    Step(LogEvent event) {
+      this(event, false);
+    }
+
+    static Step begin(SwitchPlan plan) {
+      return new Step(
+          new LogEvent.BuildStarted(plan.change()), Boolean.TRUE.equals(plan.keepsIndexes()));
+    }
+
+    ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {
+      return event instanceof LogEvent.BuildStarted started
+          ? tables.begin(started.change(), draft, keepsIndexes)
+          : tables.after(event, draft);
+    }
+  }
+
   /** What an event makes of a state. It takes long with many tables, and any thread can do it. */
   private record Transition(
-      State from, LogEvent event, State to, Bytes encoded, Forest forest, Set<TreeId> shadowTrees) {
-    static Transition of(State from, Forest present, LogEvent event) {
+      State from, Step step, State to, Bytes encoded, Forest forest, Set<TreeId> shadowTrees) {
+    static Transition of(State from, Forest present, Step step) {
       ForestDraft draft = new ForestDraft(present, from.nextId());
-      ProductionTables tables = from.tables().after(event, draft);
+      ProductionTables tables = step.applyTo(from.tables(), draft);
       State to = new State(tables, draft.nextId());
       return new Transition(
           from,
-          event,
+          step,
           to,
           Wire.encode(State.class, to),
           draft.forest(tables.trees(), Map.of()),
@@ -48,8 +67,8 @@ final class ProductionData {
     }
 
     /** This is quick for the very objects that were prepared, which is what a leader applies. */
-    boolean follows(State state, LogEvent applied) {
-      return from.equals(state) && event.equals(applied);
+    boolean follows(State state, Step applied) {
+      return from.equals(state) && step.equals(applied);
     }
   }
 
@@ -83,10 +102,10 @@ final class ProductionData {
   }
 
   /** Returns work for another thread, after which the event is quick to record if it comes next. */
-  Runnable prepare(LogEvent event) {
+  Runnable prepare(Step step) {
     State from = state;
     Forest present = store.forest();
-    return () -> prepared.set(Transition.of(from, present, event));
+    return () -> prepared.set(Transition.of(from, present, step));
   }
 
   long position() {
@@ -95,6 +114,11 @@ final class ProductionData {
 
   /** Applies an event and logs it in the same batch. Returns its position. */
   long record(Batch batch, LogEvent event, long epochMillis) {
+    return record(batch, new Step(event), epochMillis);
+  }
+
+  long record(Batch batch, Step step, long epochMillis) {
+    LogEvent event = step.event();
     LogEntry entry = LogEntry.after(tail, Math.max(epochMillis, tail.epochMillis()), event);
     entry.appendTo(batch);
     tail = entry.tail();
@@ -102,20 +126,21 @@ final class ProductionData {
     if (event instanceof LogEvent.Commit(List<RowChange> changes)) {
       tables().write(batch, changes);
     } else {
-      reshape(batch, event);
+      reshape(batch, step);
     }
     return tail.position();
   }
 
-  private void reshape(Batch batch, LogEvent event) {
+  private void reshape(Batch batch, Step step) {
+    LogEvent event = step.event();
     if (event instanceof LogEvent.Swapped) {
       HISTORY.at(tables().version()).write(batch, tables().pending().change());
     }
     Transition ready = prepared.getAndSet(null);
     Transition next =
-        ready != null && ready.follows(state, event)
+        ready != null && ready.follows(state, step)
             ? ready
-            : Transition.of(state, store.forest(), event);
+            : Transition.of(state, store.forest(), step);
     state = next.to();
     shadowTrees = next.shadowTrees();
     batch.putMeta(STATE.key(), next.encoded());

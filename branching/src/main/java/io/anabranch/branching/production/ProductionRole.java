@@ -118,13 +118,13 @@ public final class ProductionRole implements ShardRole {
     return data()
         .prepare(
             data().tables().shadow() == null
-                ? new LogEvent.BuildStarted(plan.change())
-                : new LogEvent.Swapped());
+                ? ProductionData.Step.begin(plan)
+                : new ProductionData.Step(new LogEvent.Swapped()));
   }
 
   @Override
   public void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
-    data().record(batch, new LogEvent.BuildStarted(plan.change()), epochMillis);
+    data().record(batch, ProductionData.Step.begin(plan), epochMillis);
   }
 
   @Override

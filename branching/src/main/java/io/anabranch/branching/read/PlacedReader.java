@@ -81,6 +81,10 @@ public final class PlacedReader implements TableReader {
             return null;
           }
           Bytes row = rows.get(key);
+          if (row == null && rows.isMisfit(key)) {
+            // An index that a shadow keeps also has the rows that do not fit the shadow.
+            return null;
+          }
           if (row == null) {
             throw new SqlException(
                 SqlState.DATA_CORRUPTED,

@@ -213,7 +213,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       List<SqlNotice> notices) {
     plan(
         new SwitchPlan(
-            term.state().schema(database).version(), change, anchor, mustBeEmpty, null, null),
+            term.state().schema(database).version(), change, anchor, mustBeEmpty, null, null, true),
         notices);
   }
 
