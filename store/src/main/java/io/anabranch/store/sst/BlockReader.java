@@ -1,6 +1,7 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Chunk;
+import io.anabranch.store.rocks.Copies;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
 import java.util.Arrays;
@@ -92,7 +93,7 @@ final class BlockReader {
     if (keyLength > key.length) {
       key = Arrays.copyOf(key, 2 * keyLength);
     }
-    System.arraycopy(bytes, at, key, shared, rest);
+    Copies.append(bytes, at, key, shared, rest);
   }
 
   /** Returns whether the key differs from the one before only in its tag. */

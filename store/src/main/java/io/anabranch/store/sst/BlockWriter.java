@@ -1,6 +1,7 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Chunk;
+import io.anabranch.store.rocks.Copies;
 import io.anabranch.store.rocks.Space;
 
 /**
@@ -61,11 +62,11 @@ final class BlockWriter {
   }
 
   private static int body(byte[] data, int start, int split, int end, byte[] out, int at) {
-    System.arraycopy(data, start, out, at, split - start);
+    Copies.append(data, start, out, at, split - start);
     at += split - start;
     Format.LONG.set(out, at, (long) Format.VALUE);
     at += Format.TAG_BYTES;
-    System.arraycopy(data, split, out, at, end - split);
+    Copies.append(data, split, out, at, end - split);
     return at + end - split;
   }
 
