@@ -2,8 +2,13 @@ package io.anabranch.shard.state;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
@@ -20,8 +25,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A role with no tables, which only counts its commits and its swaps. */
-final class CountingRole implements ShardRole, Database {
+/** A role that stores no rows, and only counts its commits and its swaps. */
+public final class CountingRole implements ShardRole, Database {
+  private static final ColumnId KEY = new ColumnId(2);
+  private static final Table TABLE =
+      new Table(
+          new TableId(1),
+          "t",
+          List.of(new Column(KEY, "k", Type.TEXT, true, null, null, null)),
+          new Table.PrimaryKey(new IndexId(3), "t_pkey", List.of(KEY)),
+          KEY,
+          List.of(),
+          List.of());
+
   long position;
   long version;
 
@@ -66,7 +82,7 @@ final class CountingRole implements ShardRole, Database {
 
   @Override
   public Schema schema() {
-    return new Schema(version, List.of());
+    return new Schema(version, List.of(TABLE));
   }
 
   @Override
@@ -111,12 +127,12 @@ final class CountingRole implements ShardRole, Database {
 
   @Override
   public TableReader table(TableId table, StoreReader store) {
-    throw new AssertionError("no tables");
+    throw new AssertionError("no rows");
   }
 
   @Override
   public TableReader shadow(TableId table, StoreReader store) {
-    throw new AssertionError("no tables");
+    throw new AssertionError("no rows");
   }
 
   @Override
