@@ -55,7 +55,18 @@ public final class ReplicaSurvey {
       return CompletableFuture.completedFuture(Agreement.AGREED);
     }
     return term.propose(new ShardCommand.Digest(sorted(trees)))
-        .thenCompose(index -> term.onLoop(DigestComparison.at(shard, index, TIME_TO_APPLY)));
+        .thenCompose(index -> {
+          announceCommits();
+          return term.onLoop(DigestComparison.at(shard, index, TIME_TO_APPLY));
+        });
+  }
+
+  /**
+   * On an idle shard, followers would hear only with the next heartbeat that an entry has
+   * committed, and apply it no sooner. A read barrier sends one now.
+   */
+  private void announceCommits() {
+    var _ = term.confirm();
   }
 
   /** Gives nothing if the peer does not answer. */
@@ -77,6 +88,7 @@ public final class ReplicaSurvey {
     } else if (peersNeeded == 0) {
       ready.complete(null);
     } else {
+      announceCommits();
       var missing = new AtomicInteger(peersNeeded);
       shard.peers().forEach(peer -> pollPeer(peer, trees, missing, ready, FIRST_PAUSE));
     }
