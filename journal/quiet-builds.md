@@ -1,5 +1,7 @@
 # Keeping a build from slowing writes
 
+The pacing rules here have been replaced by [one budget for a node](one-budget.md).
+
 ## Problem
 
 The first builder made 3.3 million rows a second on 8 cores. Beside it, a writer that synced a log and applied one row 1,000

@@ -1,5 +1,7 @@
 # Short builds on busy machines
 
+The pacing rules here have been replaced by [one budget for a node](one-budget.md).
+
 ## The problem
 
 On three machines of four cores, each with four replicas and three cores in use, 13 of 1.3 million writes took 304 to 381 ms. Eleven began within about a second

@@ -1,5 +1,7 @@
 # When low priority protects nothing
 
+The pacing rules here have been replaced by [one budget for a node](one-budget.md).
+
 ## The problem
 
 A merge at 48 shards held 2,970 writes for over 300 ms, mostly while hosts took a tenth to a quarter of two-replica machines. We had put that

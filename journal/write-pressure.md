@@ -1,5 +1,7 @@
 # Telling the builder that writes suffer
 
+The pacing rules here have been replaced by [one budget for a node](one-budget.md).
+
 The builder slows down when the leader reports that commit latency is over 1.2 times its usual
 value. The first meter compared the 95th percentile of 50 commits with the median of such windows.
 In a rehearsal on 12 shards, the slowest shard's builder threads ran at 16% each on a node that was

@@ -2,6 +2,7 @@ package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Budget;
 import io.anabranch.branching.BranchRole;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
@@ -15,6 +16,7 @@ import io.anabranch.shard.ShardServer;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Storage;
+import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +36,7 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     Scheduler scheduler = node.scheduler();
     Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
     SharedMachine.connect(node);
+    Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
     var starting =
         Placement.shardsOn(node.config(), node.topology()).stream()
             .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))

@@ -144,11 +144,17 @@ public final class Builder {
   }
 
   private void start(Build build) {
-    Workshop workshop = Workshop.of(folder.resolve(Long.toString(build.id())), workers);
+    BuildFolder buildFolder = BuildFolder.of(folder.resolve(Long.toString(build.id())), workers);
     Meter meter = new Meter(build.input().tally().count(), builtRows);
     Job job =
         new Job(
-            rocks, ledger, loop, workshop, new Crew(rocks, workers, () -> priority), meter, build);
+            rocks,
+            ledger,
+            loop,
+            buildFolder,
+            new TaskRunner(rocks, workers, () -> priority),
+            meter,
+            build);
     jobs.put(build.id(), job);
     workers
         .scheduler()

@@ -39,15 +39,15 @@ final class BulkLoad {
 
   private final Rocks rocks;
   private final Build build;
-  private final Workshop workshop;
-  private final Crew crew;
+  private final BuildFolder buildFolder;
+  private final TaskRunner runner;
   private final Meter meter;
 
-  BulkLoad(Rocks rocks, Build build, Workshop workshop, Crew crew, Meter meter) {
+  BulkLoad(Rocks rocks, Build build, BuildFolder buildFolder, TaskRunner runner, Meter meter) {
     this.rocks = rocks;
     this.build = build;
-    this.workshop = workshop;
-    this.crew = crew;
+    this.buildFolder = buildFolder;
+    this.runner = runner;
     this.meter = meter;
   }
 
@@ -56,13 +56,13 @@ final class BulkLoad {
    * member order.
    */
   Product write() {
-    Plan plan = crew.run(() -> workshop.once("plan", Plan.class, this::plan));
+    Plan plan = runner.run(() -> buildFolder.once("plan", Plan.class, this::plan));
     Product scanned =
         Product.sum(
-            crew.runAll(plan.ranges().size(), i -> scan("scan." + i, plan.ranges().get(i))));
+            runner.runAll(plan.ranges().size(), i -> scan("scan." + i, plan.ranges().get(i))));
     Verifier.requireEqual("the rows that were scanned", build.input().tally(), scanned.consumed());
     Failpoints.reach("build.scanned");
-    Merger merger = new Merger(workshop, crew, plan.rangeBytes(), build.members().size());
+    Merger merger = new Merger(buildFolder, runner, plan.rangeBytes(), build.members().size());
     Product made = scanned;
     for (int i = 0; i < build.members().size(); i++) {
       Build.Member member = build.members().get(i);
@@ -89,12 +89,12 @@ final class BulkLoad {
 
   private Plan plan() {
     Space source = build.input().live();
-    try (View view = crew.view()) {
+    try (View view = runner.view()) {
       long sourceBytes = rocks.size(source, KeyRange.ALL);
-      Folders.create(workshop.folder());
-      workshop.requireRoom(
+      Folders.create(buildFolder.folder());
+      buildFolder.requireRoom(
           (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));
-      long rangeBytes = Ranges.targetBytes(sourceBytes, crew.workers());
+      long rangeBytes = Ranges.targetBytes(sourceBytes, runner.workers());
       return new Plan(
           Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes))), rangeBytes);
     }
@@ -130,7 +130,7 @@ final class BulkLoad {
 
   private Product scan(String name, KeyRange range) {
     Meter.Part part = meter.part();
-    Product product = workshop.once(name, Product.class, () -> scan(name, range, part));
+    Product product = buildFolder.once(name, Product.class, () -> scan(name, range, part));
     part.finish(product);
     Failpoints.reach("build.range-done");
     return product;
@@ -139,26 +139,26 @@ final class BulkLoad {
   private Product scan(String name, KeyRange range, Meter.Part part) {
     Space source = build.input().live();
     List<TableFile> links = link(name, source, range);
-    MergeScan live = new MergeScan(workshop.folder(), links, source, range, MergeScan.LATEST);
+    MergeScan live = new MergeScan(buildFolder.folder(), links, source, range, MergeScan.LATEST);
     // The view comes after the links, so it has an image for every write that the files have.
-    try (View view = crew.view();
-        Task task = new Task(workshop, name, build.members().size(), crew.shift());
+    try (View view = runner.view();
+        Task task = new Task(buildFolder, name, build.members().size(), runner.pacer());
         MergeScan scan = build.input().over(live, view, range)) {
       return task.run(
           scan,
           part.counting(new Pipeline(build, task).childrenOf(build.source(), build.layout())));
     } finally {
-      links.forEach(link -> Folders.delete(workshop.file(link.name())));
+      links.forEach(link -> Folders.delete(buildFolder.file(link.name())));
     }
   }
 
   /** Each task links its own files, so that a long build holds on to few that were compacted. */
   private List<TableFile> link(String task, Space source, KeyRange range) {
-    try (View _ = crew.view()) {
+    try (View _ = runner.view()) {
       return rocks.link(
           source.family(),
           file -> file.overlaps(source, range),
-          workshop.folder(),
+          buildFolder.folder(),
           task + ".from.");
     }
   }
@@ -169,10 +169,11 @@ final class BulkLoad {
    */
   void ingest(long family, List<SortedFile> files) {
     for (List<SortedFile> group : Lists.partition(files, FILES_PER_INGEST)) {
-      crew.workers()
+      runner
+          .workers()
           .runChore(() ->
               rocks.call(_ -> {
-                crew.requireWanted();
+                runner.requireWanted();
                 rocks.families().ingest(family, group.stream().map(this::link).toList());
                 return true;
               }));
@@ -181,9 +182,9 @@ final class BulkLoad {
   }
 
   private Path link(SortedFile file) {
-    Path link = workshop.file("link-" + file.name());
+    Path link = buildFolder.file("link-" + file.name());
     Folders.delete(link);
-    return Failures.call(() -> Files.createLink(link, workshop.file(file.name())));
+    return Failures.call(() -> Files.createLink(link, buildFolder.file(file.name())));
   }
 
   /** Returns where the members are in the family, and adds the tallies of those spaces. */

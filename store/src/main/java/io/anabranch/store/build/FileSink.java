@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class FileSink implements Sink, AutoCloseable {
   private static final long FILE_BYTES = 128 << 20;
 
-  private final Workshop workshop;
+  private final BuildFolder buildFolder;
   private final String task;
   private final Output output;
-  private final Shift shift;
+  private final TaskPacer pacer;
   private final Span last = new Span();
   private final List<SortedFile> finished = new ArrayList<>();
   private final List<SortedFile.Mark> marks = new ArrayList<>();
@@ -26,9 +26,9 @@ final class FileSink implements Sink, AutoCloseable {
   private long fileBytes;
   private int lastGroupLength;
 
-  FileSink(Workshop workshop, String task, Output output, Shift shift) {
-    this.shift = shift;
-    this.workshop = workshop;
+  FileSink(BuildFolder buildFolder, String task, Output output, TaskPacer pacer) {
+    this.pacer = pacer;
+    this.buildFolder = buildFolder;
     this.task = task;
     this.output = output;
   }
@@ -43,16 +43,16 @@ final class FileSink implements Sink, AutoCloseable {
       Objects.requireNonNull(writer).add(chunk, from, to);
       lastGroupLength = output.groupLength(chunk, to - 1);
       markBytes += chunk.start(to) - chunk.start(from);
-      if (markBytes >= workshop.markBytes()) {
+      if (markBytes >= buildFolder.markBytes()) {
         endMark();
       }
     }
-    shift.worked(chunk.bytes());
+    pacer.worked(chunk.bytes());
   }
 
   /** Returns the first entry that the present mark has no room for. */
   private int endOfMark(Chunk chunk, int from) {
-    long end = chunk.start(from) + workshop.markBytes() - markBytes;
+    long end = chunk.start(from) + buildFolder.markBytes() - markBytes;
     int to = chunk.count();
     while (to - 1 > from && chunk.start(to - 1) >= end) {
       to--;
@@ -77,10 +77,10 @@ final class FileSink implements Sink, AutoCloseable {
       endFile();
     }
     if (writer == null) {
-      workshop.requireRoom(0);
+      buildFolder.requireRoom(0);
       writer =
           new TableWriter(
-              workshop.file(name()),
+              buildFolder.file(name()),
               output.slot(),
               output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES);
     }

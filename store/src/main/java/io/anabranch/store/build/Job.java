@@ -42,8 +42,8 @@ final class Job {
   private final Rocks rocks;
   private final Ledger ledger;
   private final Loop loop;
-  private final Workshop workshop;
-  private final Crew crew;
+  private final BuildFolder buildFolder;
+  private final TaskRunner runner;
   private final Scheduler scheduler;
   private final Meter meter;
   private final Build start;
@@ -54,17 +54,17 @@ final class Job {
       Rocks rocks,
       Ledger ledger,
       Loop loop,
-      Workshop workshop,
-      Crew crew,
+      BuildFolder buildFolder,
+      TaskRunner runner,
       Meter meter,
       Build start) {
     this.rocks = rocks;
     this.ledger = ledger;
     this.loop = loop;
-    this.workshop = workshop;
-    this.crew = crew;
+    this.buildFolder = buildFolder;
+    this.runner = runner;
     this.start = start;
-    scheduler = crew.workers().scheduler();
+    scheduler = runner.workers().scheduler();
     this.meter = meter;
   }
 
@@ -83,7 +83,7 @@ final class Job {
   }
 
   void cancel() {
-    crew.cancel();
+    runner.cancel();
     awaited.cancel(false);
   }
 
@@ -93,7 +93,7 @@ final class Job {
   Build run(Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
-    boolean small = isSmall(start, crew.workers());
+    boolean small = isSmall(start, runner.workers());
     Build build = start.loaded() ? start : small ? copy() : bulkLoad();
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
@@ -107,7 +107,7 @@ final class Job {
       verifying.run();
       return true;
     });
-    Verifier verifier = new Verifier(rocks, build, workshop, crew);
+    Verifier verifier = new Verifier(rocks, build, buildFolder, runner);
     if (small) {
       verifier.verifyInPlace();
     } else {
@@ -138,10 +138,10 @@ final class Job {
   private Build bulkLoad() {
     // The source is read from its files. And finished ranges are of use after a crash only if the
     // build that they belong to survives it.
-    crew.workers().runChore(rocks.families()::flush);
-    BulkLoad load = new BulkLoad(rocks, start, workshop, crew, meter);
+    runner.workers().runChore(rocks.families()::flush);
+    BulkLoad load = new BulkLoad(rocks, start, buildFolder, runner, meter);
     Product product = load.write();
-    long family = crew.workers().chore(rocks.families()::create);
+    long family = runner.workers().chore(rocks.families()::create);
     try {
       load.ingest(family, product.files());
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));
@@ -179,13 +179,13 @@ final class Job {
     CompletableFuture<T> result =
         CompletableFuture.supplyAsync(
             () -> {
-              crew.requireWanted();
+              runner.requireWanted();
               return task.get();
             },
             loop);
     // A loop that has closed drops its tasks, so cancelling must end this wait too.
     awaited = result;
-    crew.requireWanted();
+    runner.requireWanted();
     return scheduler.await(result);
   }
 }

@@ -18,14 +18,14 @@ import java.util.function.Function;
 final class Merger {
   private static final int MOST_RUNS = 64;
 
-  private final Workshop workshop;
-  private final Crew crew;
+  private final BuildFolder buildFolder;
+  private final TaskRunner runner;
   private final long pieceBytes;
   private final int sortShares;
 
-  Merger(Workshop workshop, Crew crew, long pieceBytes, int sortShares) {
-    this.workshop = workshop;
-    this.crew = crew;
+  Merger(BuildFolder buildFolder, TaskRunner runner, long pieceBytes, int sortShares) {
+    this.buildFolder = buildFolder;
+    this.runner = runner;
     this.pieceBytes = pieceBytes;
     this.sortShares = sortShares;
   }
@@ -81,23 +81,23 @@ final class Merger {
     List<SortedFile> files = runs.stream().flatMap(List::stream).toList();
     List<KeyRange> pieces = files.isEmpty() ? List.of() : pieces(files, cuts);
     List<Product> products =
-        crew.runAll(
+        runner.runAll(
             pieces.size(),
             i ->
-                workshop.once(
+                buildFolder.once(
                     name + "." + i,
                     Product.class,
                     () -> {
                       try (Task task =
-                              new Task(workshop, name + "." + i, sortShares, crew.shift());
+                              new Task(buildFolder, name + "." + i, sortShares, runner.pacer());
                           MergeScan scan = scan(files, pieces.get(i))) {
                         return task.run(scan, sink.apply(task));
                       }
                     }));
     if (!files.isEmpty()) {
       Failpoints.reach("build.merged");
-      crew.run(() -> {
-        files.forEach(file -> Folders.delete(workshop.file(file.name())));
+      runner.run(() -> {
+        files.forEach(file -> Folders.delete(buildFolder.file(file.name())));
         return true;
       });
     }
@@ -106,7 +106,7 @@ final class Merger {
 
   private MergeScan scan(List<SortedFile> files, KeyRange range) {
     return new MergeScan(
-        workshop.folder(),
+        buildFolder.folder(),
         files.stream().map(SortedFile::table).toList(),
         files.getFirst().space(),
         range,

@@ -67,8 +67,8 @@ public final class Rehearsal implements AutoCloseable {
   private static final Frozen INPUT = new Frozen(space(0), space(1), Tally.ZERO);
 
   private final Rocks rocks;
-  private final Crew crew;
-  private final Workshop workshop;
+  private final TaskRunner runner;
+  private final BuildFolder buildFolder;
   private final RowCodec codec = new RowCodec(LAYOUT);
   private final RandomGenerator random = new SplittableRandom(0);
 
@@ -77,13 +77,14 @@ public final class Rehearsal implements AutoCloseable {
   /** Prepares a rehearsal in a folder, which closing deletes. Blocks. */
   public Rehearsal(Path folder, Tuning tuning, Workers workers) {
     rocks = new Rocks(folder.resolve("source"), tuning, Rocks.Use.COPY);
-    crew = new Crew(rocks, workers, () -> Priority.HOUSEKEEPING);
-    workshop = Workshop.of(folder, workers);
+    runner = new TaskRunner(rocks, workers, () -> Priority.HOUSEKEEPING);
+    buildFolder = BuildFolder.of(folder, workers);
   }
 
   /** Runs in the background, and then closes. */
   public void start() {
-    crew.workers()
+    runner
+        .workers()
         .scheduler()
         .spawn("rehearsal", this::run)
         .whenComplete((_, failure) -> {
@@ -95,15 +96,15 @@ public final class Rehearsal implements AutoCloseable {
 
   boolean run() {
     try {
-      crew.workers().runChore(this::takeSteps);
-      List<TableFile> source = crew.workers().chore(this::writeSource);
+      runner.workers().runChore(this::takeSteps);
+      List<TableFile> source = runner.workers().chore(this::writeSource);
       for (int round = 0; round < ROUNDS; round++) {
         KeyRange range = new KeyRange(group(round), group(ROWS / ROWS_PER_GROUP - round));
-        crew.run(() -> readBack(build(source, range), source, range));
+        runner.run(() -> readBack(build(source, range), source, range));
       }
       return true;
     } finally {
-      crew.workers().runChore(this::close);
+      runner.workers().runChore(this::close);
     }
   }
 
@@ -111,9 +112,9 @@ public final class Rehearsal implements AutoCloseable {
   public synchronized void close() {
     if (!closed) {
       closed = true;
-      crew.cancel();
+      runner.cancel();
       rocks.close();
-      Folders.delete(workshop.folder());
+      Folders.delete(buildFolder.folder());
     }
   }
 
@@ -126,13 +127,13 @@ public final class Rehearsal implements AutoCloseable {
     rocks.families().flush();
     for (int step = CHANGED_ONE_IN; step < CHANGED_ONE_IN + 2; step++) {
       write(INPUT.live(), step, row -> row);
-      try (View _ = crew.view()) {
+      try (View _ = runner.view()) {
         write(INPUT.live(), step, row -> random.nextBoolean() ? row : null);
         rocks.families().flush();
       }
     }
     write(INPUT.images(), CHANGED_ONE_IN, row -> Frozen.image(random.nextBoolean() ? row : null));
-    return rocks.link(Space.SHARED_FAMILY, _ -> true, workshop.folder(), "");
+    return rocks.link(Space.SHARED_FAMILY, _ -> true, buildFolder.folder(), "");
   }
 
   private void write(Space space, int step, Function<Bytes, @Nullable Bytes> stored) {
@@ -203,9 +204,9 @@ public final class Rehearsal implements AutoCloseable {
     Build build = change();
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
     MergeScan live =
-        new MergeScan(workshop.folder(), source, INPUT.live(), range, MergeScan.LATEST);
-    try (View view = crew.view();
-        Task task = new Task(workshop, "built", build.members().size(), crew.shift());
+        new MergeScan(buildFolder.folder(), source, INPUT.live(), range, MergeScan.LATEST);
+    try (View view = runner.view();
+        Task task = new Task(buildFolder, "built", build.members().size(), runner.pacer());
         MergeScan scan = INPUT.over(live, view, range)) {
       return task.run(
           scan, meter.part().counting(new Pipeline(build, task).childrenOf(SOURCE, LAYOUT)));
@@ -221,7 +222,7 @@ public final class Rehearsal implements AutoCloseable {
 
   private Tally read(List<TableFile> files, Space space, KeyRange range, long sequence) {
     return Verifier.tally(
-        new MergeScan(workshop.folder(), files, space, range, sequence), crew.shift());
+        new MergeScan(buildFolder.folder(), files, space, range, sequence), runner.pacer());
   }
 
   private Bytes group(long number) {

@@ -9,20 +9,20 @@ import java.util.Map;
 
 /** One thread's pass over some entries, and the files that it writes. */
 final class Task implements AutoCloseable {
-  private final Workshop workshop;
+  private final BuildFolder buildFolder;
   private final String name;
   private final int sortBytes;
-  private final Shift shift;
+  private final TaskPacer pacer;
   private final Map<Output, FileSink> files = new LinkedHashMap<>();
   private final Map<Output, Sorter> sorters = new LinkedHashMap<>();
   private final Map<Output, Tally.Counter> counters = new HashMap<>();
 
   /** Makes a task whose sort memory is divided among so many outputs. */
-  Task(Workshop workshop, String name, int shares, Shift shift) {
-    this.shift = shift;
-    this.workshop = workshop;
+  Task(BuildFolder buildFolder, String name, int shares, TaskPacer pacer) {
+    this.pacer = pacer;
+    this.buildFolder = buildFolder;
     this.name = name;
-    sortBytes = workshop.sortBytes() / shares;
+    sortBytes = buildFolder.sortBytes() / shares;
   }
 
   /** Returns the sink of an output whose entries come in order. */
@@ -36,12 +36,12 @@ final class Task implements AutoCloseable {
   }
 
   Sorter sorter(Output output) {
-    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), sortBytes, shift::worked));
+    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), sortBytes, pacer::worked));
   }
 
   /** Returns an output's file, for entries that were counted when they were first made. */
   FileSink file(Output output) {
-    return files.computeIfAbsent(output, _ -> new FileSink(workshop, name, output, shift));
+    return files.computeIfAbsent(output, _ -> new FileSink(buildFolder, name, output, pacer));
   }
 
   /** Returns a sink that adds entries to an output's tally, and passes them on. */
@@ -61,7 +61,7 @@ final class Task implements AutoCloseable {
       consumed.add(chunk);
       bytes += chunk.bytes();
       sink.add(chunk);
-      shift.worked(chunk.bytes());
+      pacer.worked(chunk.bytes());
     }
     sorters.values().forEach(Sorter::spill);
     Map<Output, Tally> tallies = new HashMap<>();

@@ -40,15 +40,15 @@ final class Verifier {
 
   private final Rocks rocks;
   private final Build build;
-  private final Workshop workshop;
-  private final Crew crew;
+  private final BuildFolder buildFolder;
+  private final TaskRunner runner;
   private final List<Space> spaces;
 
-  Verifier(Rocks rocks, Build build, Workshop workshop, Crew crew) {
+  Verifier(Rocks rocks, Build build, BuildFolder buildFolder, TaskRunner runner) {
     this.rocks = rocks;
     this.build = build;
-    this.workshop = workshop;
-    this.crew = crew;
+    this.buildFolder = buildFolder;
+    this.runner = runner;
     spaces =
         build.members().stream()
             .flatMap(
@@ -64,14 +64,14 @@ final class Verifier {
 
   /** Reads a small build through RocksDB, which needs no flush. */
   void verifyInPlace() {
-    crew.run(() -> {
-      try (View view = crew.view()) {
+    runner.run(() -> {
+      try (View view = runner.view()) {
         expected(view)
             .forEach((space, tally) ->
                 requireEqual(
                     "the built " + space,
                     tally,
-                    tally(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK), crew.shift())));
+                    tally(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK), runner.pacer())));
         return true;
       }
     });
@@ -80,10 +80,11 @@ final class Verifier {
   /** Reads a build that has a family of its own from that family's files. */
   void verifyFiles(Meter meter) {
     Moment moment =
-        crew.workers()
-            .chore(() -> rocks.call(_ -> workshop.once("moment", Moment.class, this::moment)));
+        runner
+            .workers()
+            .chore(() -> rocks.call(_ -> buildFolder.once("moment", Moment.class, this::moment)));
     List<Piece> pieces = moment.pieces();
-    List<Tally> tallies = crew.runAll(pieces.size(), i -> read(moment, i, meter));
+    List<Tally> tallies = runner.runAll(pieces.size(), i -> read(moment, i, meter));
     Map<Space, Tally> found = new HashMap<>();
     for (int i = 0; i < pieces.size(); i++) {
       found.merge(pieces.get(i).space(), tallies.get(i), Tally::plus);
@@ -97,17 +98,17 @@ final class Verifier {
   }
 
   private Moment moment() {
-    try (View view = crew.view()) {
+    try (View view = runner.view()) {
       Map<Space, Tally> expected = expected(view);
       // The open view keeps the versions that it sees in whatever files are written meanwhile.
       rocks.families().flush();
-      Folders.create(workshop.folder());
+      Folders.create(buildFolder.folder());
       List<TableFile> links =
-          rocks.link(spaces.getFirst().family(), _ -> true, workshop.folder(), "moment.");
+          rocks.link(spaces.getFirst().family(), _ -> true, buildFolder.folder(), "moment.");
       List<Piece> pieces = new ArrayList<>();
       for (Space space : spaces) {
         if (links.stream().anyMatch(file -> file.overlaps(space, KeyRange.ALL))) {
-          long target = Ranges.targetBytes(rocks.size(space, KeyRange.ALL), crew.workers());
+          long target = Ranges.targetBytes(rocks.size(space, KeyRange.ALL), runner.workers());
           Ranges.between(Ranges.cuts(rocks, view, space, target))
               .forEach(range -> pieces.add(new Piece(space, range)));
         }
@@ -129,43 +130,43 @@ final class Verifier {
   private Tally read(Moment moment, int number, Meter meter) {
     Piece piece = moment.pieces().get(number);
     Tally tally =
-        workshop.once(
+        buildFolder.once(
             "read." + number,
             Tally.class,
             () ->
                 tally(
                     new MergeScan(
-                        workshop.folder(),
+                        buildFolder.folder(),
                         moment.links(),
                         piece.space(),
                         piece.range(),
                         moment.sequence()),
-                    crew.shift()));
+                    runner.pacer()));
     meter.verifiedOneOf(moment.pieces().size());
     Failpoints.reach("build.piece-read");
     return tally;
   }
 
   /** Adds up a scan, and closes it. */
-  static Tally tally(MergeScan scan, Shift shift) {
+  static Tally tally(MergeScan scan, TaskPacer pacer) {
     Tally.Counter counter = new Tally.Counter();
     try (scan) {
       for (Chunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
         counter.add(chunk);
-        shift.worked(chunk.bytes());
+        pacer.worked(chunk.bytes());
       }
     }
     return counter.tally();
   }
 
-  private static Tally tally(Scan scan, Shift shift) {
+  private static Tally tally(Scan scan, TaskPacer pacer) {
     Tally.Counter counter = new Tally.Counter();
     try (scan) {
       while (scan.next()) {
         Span key = scan.key();
         Span value = scan.value();
         counter.add(key, value);
-        shift.worked(key.length() + value.length());
+        pacer.worked(key.length() + value.length());
       }
     }
     return counter.tally();

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * slice, several milliseconds, before one that has just woken. It belongs to the thread that made
  * it.
  */
-final class Shift {
+final class TaskPacer {
   private static final int BYTES_BETWEEN_BREAKS = 24 << 10;
 
   /** A longer rest is taken in parts, so that a build can be stopped in it. */
@@ -41,7 +41,7 @@ final class Shift {
   private long keepUntil;
   private int bytes;
 
-  Shift(Workers workers, Supplier<Priority> priority, Runnable requireWanted) {
+  TaskPacer(Workers workers, Supplier<Priority> priority, Runnable requireWanted) {
     scheduler = workers.scheduler();
     budget = scheduler.budget();
     processorNanos = workers.builders()::processorNanos;

@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  *
  * @param markBytes how finely a merge can be split
  */
-record Workshop(Path folder, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
+record BuildFolder(Path folder, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 
@@ -24,8 +24,8 @@ record Workshop(Path folder, int sortBytes, long markBytes, ToLongFunction<Path>
 
   private static final int MARKS_PER_RANGE = 16;
 
-  static Workshop of(Path folder, Workers workers) {
-    return new Workshop(
+  static BuildFolder of(Path folder, Workers workers) {
+    return new BuildFolder(
         folder,
         workers.sortBytes(),
         workers.leastRangeBytes() / MARKS_PER_RANGE,

@@ -16,14 +16,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the tasks of one build on the builder threads, paces them, and stops them all together. */
-final class Crew {
+final class TaskRunner {
 
   private final Rocks rocks;
   private final Workers workers;
   private final Supplier<Priority> priority;
   private final AtomicReference<@Nullable RuntimeException> stop = new AtomicReference<>();
 
-  Crew(Rocks rocks, Workers workers, Supplier<Priority> priority) {
+  TaskRunner(Rocks rocks, Workers workers, Supplier<Priority> priority) {
     this.rocks = rocks;
     this.workers = workers;
     this.priority = priority;
@@ -103,7 +103,7 @@ final class Crew {
     return IntStream.range(0, count).mapToObj(results::get).toList();
   }
 
-  Shift shift() {
-    return new Shift(workers, priority, this::requireWanted);
+  TaskPacer pacer() {
+    return new TaskPacer(workers, priority, this::requireWanted);
   }
 }
