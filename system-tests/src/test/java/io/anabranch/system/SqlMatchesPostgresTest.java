@@ -80,6 +80,20 @@ class SqlMatchesPostgresTest {
   }
 
   @Test
+  void joinedTextKeepsItsSeparatorOnEveryShard() throws SQLException {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE words (id int PRIMARY KEY, word text)",
+        "INSERT INTO words SELECT n, 'w' FROM generate_series(1, 12) n");
+    assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT string_agg(word, ',') FROM words"))
+        .containsExactly("w" + ",w".repeat(11));
+    assertThat(
+            cluster.query(
+                TestCluster.PRODUCTION, "SELECT string_agg(DISTINCT word || id % 2, ', ') FROM words"))
+        .containsExactly("w0, w1");
+  }
+
+  @Test
   void theClockRunsDuringAStatement() throws SQLException {
     cluster.execute(
         TestCluster.PRODUCTION,

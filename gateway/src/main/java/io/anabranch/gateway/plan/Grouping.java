@@ -129,11 +129,7 @@ final class Grouping implements Scope {
                         .map(aggregate ->
                             aggregate.argument() == null
                                 ? aggregate
-                                : new Aggregate(
-                                    aggregate.function(),
-                                    renumber.apply(aggregate.argument()),
-                                    aggregate.distinct(),
-                                    aggregate.type()))
+                                : aggregate.withArgument(renumber.apply(aggregate.argument())))
                         .toList()));
     names.planning.steps.add("Aggregate on shards, combine on gateway");
     return fold(
