@@ -2,7 +2,7 @@
 const assert = require("node:assert/strict");
 const { Client } = require("pg");
 const Cursor = require("pg-cursor");
-const postgres = require("postgres");
+const postgres = require("postgres").default;
 
 // These send Flush, and no Sync until they have an answer.
 async function useCursors(client) {

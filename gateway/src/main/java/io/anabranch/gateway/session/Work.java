@@ -104,7 +104,7 @@ public final class Work {
     if (setting == Setting.TRANSACTION_ISOLATION) {
       session.isolation().requireChangeableTo(setting.accept(chosen), !savepoints.isEmpty());
     }
-    Settings next = keepingIsolation(current).with(setting, chosen);
+    Settings next = keepingModes(current).with(setting, chosen);
     if (setting == Setting.TRANSACTION_READ_ONLY && current.readOnly() && !next.readOnly()) {
       session.isolation().requireMayBecomeWritable(!savepoints.isEmpty());
     }
@@ -117,13 +117,14 @@ public final class Work {
   }
 
   public void resetSettings() {
-    use(keepingIsolation(initial));
+    use(keepingModes(initial));
     lasting = initial;
   }
 
-  /** A change of the default level must not reach the transaction that is under way. */
-  private Settings keepingIsolation(Settings next) {
-    return next.with(Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION));
+  /** A change of the default level or access mode must not reach the transaction that is under way. */
+  private Settings keepingModes(Settings next) {
+    return next.with(Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION))
+        .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY));
   }
 
   /** Returns the time zone, and what now() gives until the transaction ends. */
