@@ -45,6 +45,8 @@ build() {
     exit 1
   fi
   cp "$root"/cli/target/lib/*.jar "$root"/cli/target/anabranch-cli-*.jar "$folder" || exit 1
+  # A release takes only the jars, so no environment variable can make it crash or freeze.
+  touch "$folder/allows-failpoints"
   chmod 755 "$folder"
   ln -sfn "${folder##*/}" "$builds/current"
   remove_unused_builds "$folder"

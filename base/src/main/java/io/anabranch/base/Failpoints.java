@@ -17,11 +17,16 @@ import org.jspecify.annotations.Nullable;
  * after each point that it reaches. The file holds {@code crash} or {@code freeze}. The first
  * process to rename it to {@code NAME.reached} acts on it, and writes its process id there. A
  * frozen thread goes on when that file is deleted.
+ *
+ * <p>Only a checkout's build obeys the variable: {@code scripts/build.sh} leaves a mark beside its
+ * jars, and a release has none.
  */
 public final class Failpoints {
   public static final String FOLDER_VARIABLE = "ANABRANCH_FAILPOINTS";
+  public static final String MARK = "allows-failpoints";
   private static final int CRASH_EXIT_CODE = 137;
-  private static volatile @Nullable Consumer<String> listener = fromEnvironment();
+  private static volatile @Nullable Consumer<String> listener =
+      fromFolder(System.getenv(FOLDER_VARIABLE), System.getProperty("anabranch.lib"));
 
   private static final InheritableThreadLocal<Boolean> REHEARSING = new InheritableThreadLocal<>();
 
@@ -44,9 +49,8 @@ public final class Failpoints {
     listener = newListener;
   }
 
-  private static @Nullable Consumer<String> fromEnvironment() {
-    String folder = System.getenv(FOLDER_VARIABLE);
-    return folder == null
+  static @Nullable Consumer<String> fromFolder(@Nullable String folder, @Nullable String jars) {
+    return folder == null || jars == null || !Files.exists(Path.of(jars, MARK))
         ? null
         : name -> act(Path.of(folder, name), Path.of(folder, name + ".reached"));
   }

@@ -1,5 +1,6 @@
 package io.anabranch.testkit.cluster;
 
+import io.anabranch.base.Failpoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -24,8 +25,10 @@ public final class CommandLine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
-                "-XX:-UsePerfData",
-                "io.anabranch.cli.Main"));
+                "-XX:-UsePerfData"));
+    // The test's own classes are in no build folder, so its failpoints' folder carries the mark.
+    command.add("-Danabranch.lib=" + environment.getOrDefault(Failpoints.FOLDER_VARIABLE, ""));
+    command.add("io.anabranch.cli.Main");
     command.addAll(arguments);
     var builder = new ProcessBuilder(command);
     builder.environment().keySet().removeIf(name -> name.startsWith("ANABRANCH_"));

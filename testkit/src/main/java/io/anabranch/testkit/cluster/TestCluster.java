@@ -46,6 +46,7 @@ public final class TestCluster implements AutoCloseable {
   private final Map<String, URI> urls = new ConcurrentHashMap<>();
 
   private TestCluster() throws IOException {
+    Files.createFile(failpoints.resolve(Failpoints.MARK));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
