@@ -9,9 +9,10 @@ export const session = {
 };
 
 export class Problem extends Error {
-  constructor({ kind, message }) {
+  constructor({ kind, message, waivers }) {
     super(message);
     this.kind = kind;
+    this.waivers = waivers ?? [];
   }
 }
 
@@ -26,6 +27,8 @@ async function call(method, path, body) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(10_000),
+  }).catch(() => {
+    throw new Problem({ kind: "unreachable", message: "The catalog node does not answer." });
   });
   const answer = JSON.parse(await response.text(), exactIntegers);
   if (!response.ok) throw new Problem(answer);

@@ -20,6 +20,7 @@ const show = (id, children) => render(document.getElementById(id), children);
 
 let user = null;
 let commandError = null;
+let statesAtError = null;
 let latestRefresh = 0;
 let acting = false;
 let timer;
@@ -36,7 +37,15 @@ async function act(command) {
     (problem) => problem.message,
   );
   acting = false;
+  statesAtError = null;
   await refresh();
+}
+
+/** An error is about the states that the page showed just after it, and goes when they change. */
+function forgetOutdatedError() {
+  const states = [...document.querySelectorAll("#page .badge")].map((badge) => badge.textContent);
+  statesAtError ??= states.join();
+  if (statesAtError !== states.join()) commandError = null;
 }
 
 function signOut() {
@@ -101,7 +110,7 @@ async function load(section, name) {
     if (section === "cluster") identified.catch(() => {});
     else await identified;
     sampleLatency().catch(() => {});
-    const context = { may, act, busy: () => acting };
+    const context = { me: user?.name, may, act, busy: () => acting };
     return { content: await SECTIONS[section].page(context, decodeURIComponent(name)) };
   } catch (problem) {
     return { problem };
@@ -126,11 +135,15 @@ async function refresh() {
     return signOut();
   }
   showFrame(section);
+  const replaced = !problem || ["not_found", "forbidden"].includes(problem.kind);
+  if (replaced) show("page", content);
+  forgetOutdatedError();
   show(
     "alert",
-    [commandError, problem?.message].filter(Boolean).map((text) => note("bad", text)),
+    [commandError, problem?.message, !replaced && "What is shown below is out of date."]
+      .filter(Boolean)
+      .map((text) => note("bad", text)),
   );
-  if (!problem || ["not_found", "forbidden"].includes(problem.kind)) show("page", content);
   // What is left standing is from before the problem, and must not pass for the present.
   document.getElementById("page").classList.toggle("stale", Boolean(problem));
   timer = setTimeout(refresh, REFRESH_MS);

@@ -6,16 +6,21 @@ import { note, quiet } from "./widgets.js";
 
 const ENDED = ["merged", "cancelled", "refused"];
 
+const WAIVERS = {
+  without_rows: "Request the merge without the backfilled values? Production will not get them.",
+  repeat: "Request the merge all the same? It will rewrite those values a second time.",
+};
+
 /** The revision of each branch that this tab has shown for review. */
 const reviewed = new Map();
 
 /** The safe answer has the focus, so that a second press of Enter changes nothing. */
-function confirmed(question) {
+function confirmed(...question) {
   const answer = (value, label, attributes) => h("button", { value, ...attributes }, label);
   const dialog = h(
     "dialog",
     { class: "card" },
-    h("p", {}, question),
+    question,
     h(
       "form",
       { method: "dialog", class: "row" },
@@ -33,16 +38,30 @@ function confirmed(question) {
   });
 }
 
+/** Sets a check aside only after showing what it found. */
+async function requestMerge(name) {
+  const path = ["branches", name, "merge", "request"];
+  try {
+    await post(path, {});
+  } catch (problem) {
+    if (!problem.waivers?.length) throw problem;
+    const questions = problem.waivers.map((waiver) => h("p", {}, WAIVERS[waiver]));
+    if (!(await confirmed(note("warn", problem.message), questions))) throw problem;
+    await post(path, Object.fromEntries(problem.waivers.map((waiver) => [waiver, true])));
+  }
+}
+
 export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
 
-export function commands(name, merge, diff, { may, act, busy }) {
+export function commands(name, merge, diff, { me, may, act, busy }) {
   if (!reviewed.has(name)) reviewed.set(name, diff.revision);
 
   // The label is an attribute too, so that the next command never inherits this one's focus.
   const button = (label, onclick, kind) =>
     h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
   const send = (verb, body) => act(() => post(["branches", name, "merge", verb], body));
-  const ask = (question, verb, body) => async () => (await confirmed(question)) && send(verb, body);
+  const ask = (question, verb, body) => async () =>
+    (await confirmed(h("p", {}, question))) && send(verb, body);
   const apply = (postpone) =>
     ask(
       postpone
@@ -55,11 +74,14 @@ export function commands(name, merge, diff, { may, act, busy }) {
   function request() {
     if (diff.changes.length === 0) return null;
     if (!may("developer")) return quiet("A developer can request a merge.");
-    return button("Request merge", () => send("request", {}), "primary");
+    return button("Request merge", () => act(() => requestMerge(name)), "primary");
   }
 
   function approve() {
     if (!may("approver")) return quiet("It waits for an approver.");
+    if (merge.authors.includes(me) && !may("administrator")) {
+      return quiet("It waits for another approver, since you created, edited or requested it.");
+    }
     if (reviewed.get(name) === diff.revision) {
       return button("Approve", () => send("approve", { revision: diff.revision }), "primary");
     }
@@ -70,12 +92,16 @@ export function commands(name, merge, diff, { may, act, busy }) {
   }
 
   if (hasEnded(merge)) return request();
+  if (!may("approver") && ![merge.owner, merge.requested_by].includes(me)) {
+    return quiet(`Only ${merge.owner}, who owns the branch, its requester or an approver can move it on.`);
+  }
+  const conflict = diff.conflicts.length > 0 && quiet("It conflicts with production.");
   const next = {
-    requested: approve(),
-    approved:
-      diff.conflicts.length > 0
-        ? quiet("It conflicts with production.")
-        : [button("Apply", apply(false), "primary"), button("Apply, postpone swap", apply(true))],
+    requested: conflict || approve(),
+    approved: conflict || [
+      button("Apply", apply(false), "primary"),
+      button("Apply, postpone swap", apply(true)),
+    ],
     blocked: button("Apply again", apply(merge.postpone_swap), "primary"),
     ready: button("Swap", ask(`Swap now? This changes production's schema.`, "swap", {}), "primary"),
   };

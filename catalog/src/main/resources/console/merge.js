@@ -51,6 +51,8 @@ function outlook({ slowest_shard: slowest, seconds_left: seconds }) {
   return note("busy", `Shard ${slowest.shard} is the slowest, at ${done}%. It waits for ${slowest.waits_for}.${left}`);
 }
 
+const blockingRows = (merge) => merge.shards.reduce((sum, shard) => sum + shard.misfit_rows, 0);
+
 export function mergeCard(name, merge, diff, context) {
   const actions = h("div", { class: "row push" }, commands(name, merge, diff, context));
   const title = h(
@@ -73,10 +75,10 @@ export function mergeCard(name, merge, diff, context) {
         ),
         merge.misfit_rows > 0 && [
           note("warn", `${count(merge.misfit_rows)} rows of production would block it.`),
-          misfitTable(merge.misfits),
+          misfitTable(merge.misfits, merge.misfit_rows),
         ],
         merge.problem && note("bad", merge.problem.message),
-        merge.problem?.misfits.length > 0 && misfitTable(merge.problem.misfits),
+        merge.problem?.misfits.length > 0 && misfitTable(merge.problem.misfits, blockingRows(merge)),
         merge.warnings
           .filter((warning) => !diff.warnings.includes(warning))
           .map((warning) => note("warn", warning)),

@@ -12,6 +12,7 @@ import {
   code,
   count,
   counted,
+  cutShort,
   figures,
   millis,
   misfitTable,
@@ -22,6 +23,7 @@ import {
   time,
 } from "./widgets.js";
 
+const AUDIT_ROWS = 500;
 const known = (format, value) => (typeof value === "number" ? format(value) : "unknown");
 const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
 
@@ -76,7 +78,7 @@ export async function branchPage(context, name) {
     h("div", { class: "row" }, h("h1", {}, name), about),
     diff && [mergeCard(name, merge, diff, context), diffCard(diff)],
     feedCard(status),
-    misfits && card(`Misfits (${count(misfits.total)})`, misfitTable(misfits.misfits)),
+    misfits && card(`Misfits (${count(misfits.total)})`, misfitTable(misfits.misfits, misfits.total)),
   ];
 }
 
@@ -132,5 +134,5 @@ export async function auditPage() {
     ["Subject", (entry) => entry.subject],
     ["Detail", (entry) => code(entry.detail)],
   ];
-  return card("Audit log", table(columns, entries.slice(0, 500)));
+  return card("Audit log", table(columns, entries.slice(0, AUDIT_ROWS)), cutShort(AUDIT_ROWS, entries.length));
 }

@@ -38,7 +38,11 @@ export function table(columns, rows) {
 export const scrolling = (content) => h("div", { class: "scroll" }, content);
 export const counted = (title, field) => [title, (row) => count(row[field]), "number"];
 
-export function misfitTable(misfits) {
+/** Says so if a list is only the start of a longer one. */
+export const cutShort = (shown, total) =>
+  shown < total && quiet(`Only ${count(shown)} of ${count(total)} are shown.`);
+
+export function misfitTable(misfits, total) {
   const key = (row) => Object.entries(row.key).map(([column, value]) => `${column} = ${value}`);
   const columns = [
     ["Table", (row) => row.table],
@@ -46,7 +50,7 @@ export function misfitTable(misfits) {
     ["Key", (row) => code(key(row).join(", "))],
     ["Reason", (row) => row.reason],
   ];
-  return scrolling(table(columns, misfits));
+  return [scrolling(table(columns, misfits)), cutShort(misfits.length, total)];
 }
 
 export function branchLink(name) {

@@ -1,5 +1,6 @@
 package io.anabranch.system;
 
+import io.anabranch.testkit.cluster.NodeStatus;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -119,6 +120,105 @@ class ConsoleTest {
     browser.see("#merge .badge", "ready");
     assertThat(cluster.query(PRODUCTION, "SELECT spare FROM drafts")).containsExactly("7");
     cluster.ok("merge", "cancel", "careful");
+  }
+
+  @Test
+  void aBackfillOrARepeatIsRequestedOnlyAfterItsFindingIsConfirmed() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE bills (id int PRIMARY KEY, amount int)",
+        "INSERT INTO bills VALUES (1, 12)");
+    String rewrite = "ALTER TABLE bills ALTER amount TYPE int USING amount * 100";
+    cluster.ok("branch", "create", "again");
+    cluster.execute("again", rewrite);
+    cluster.merge("again");
+    cluster.execute("again", rewrite, "ALTER TABLE bills ADD fee int", "UPDATE bills SET fee = 1");
+
+    browser.click("again");
+    browser.see("#merge", "The changes below are not merged");
+    browser.click("Request merge");
+    browser.see("dialog", "bills.fee");
+    browser.see("dialog", "rewrite those values a second time");
+    browser.click("Go back");
+    browser.see("#alert", "ran a backfill");
+    assertThat(cluster.ok("merge", "status", "again").get("state").asText()).isEqualTo("refused");
+
+    browser.click("Request merge");
+    browser.click("Confirm");
+    browser.see("#merge .badge", "requested");
+    assertThat(browser.count("#alert .note")).isZero();
+    cluster.ok("merge", "cancel", "again");
+  }
+
+  @Test
+  void whoeverMayNotActIsToldWhoCanAndTheAuditRecordsNoFalseSwap() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE gaps (id int PRIMARY KEY, body text)");
+    cluster.ok("branch", "create", "roles");
+    cluster.execute("roles", "ALTER TABLE gaps ALTER body SET NOT NULL");
+    cluster.execute(PRODUCTION, "INSERT INTO gaps SELECT generate_series(1, 30)");
+
+    signInAs("olga", "approver");
+    browser.click("roles");
+    browser.see("#merge", "A developer can request a merge");
+    signInAs("both", "developer,approver");
+    browser.click("Request merge");
+    browser.see("#merge", "waits for another approver");
+    browser.see("#merge", "Only 20 of 30 are shown");
+    assertThat(browser.count("button[name=Approve]")).isZero();
+    signInAs("dev", "developer");
+    browser.see("#merge", "Only admin, who owns the branch");
+    assertThat(browser.count("#merge button")).isZero();
+
+    cluster.ok("merge", "approve", "roles");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(cluster.run("merge", "apply", "roles").exitCode()).isEqualTo(3);
+    }
+    cluster.ok("merge", "cancel", "roles");
+    assertThat(cluster.ok("audit").get("entries"))
+        .filteredOn(entry -> entry.get("subject").asText().equals("roles"))
+        .extracting(entry -> entry.get("action").asText())
+        .contains("merge.apply")
+        .doesNotContain("merge.swap");
+  }
+
+  @Test
+  void anOutageNeverLooksHealthy() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE waits (id int PRIMARY KEY)");
+    cluster.ok("branch", "create", "outage");
+    cluster.execute("outage", "ALTER TABLE waits ADD note text");
+    cluster.ok("merge", "request", "outage");
+    cluster.ok("merge", "approve", "outage");
+    NodeStatus catalog = cluster.leader("control", 0);
+    NodeStatus production = cluster.leader("production", 0);
+    try {
+      cluster.kill(cluster.leader("branch", 0));
+      browser.see("#page", "no answer from 4 of 4 branch shards");
+      browser.see("#page", "unknown");
+      browser.click("outage");
+      browser.see("#page", "The branch cluster does not answer");
+      cluster.up();
+
+      browser.see("#page", "Applied position P");
+      browser.click("Apply");
+      cluster.kill(production);
+      browser.click("Confirm");
+      browser.see("#merge .note.bad", "shard");
+
+      browser.click("Cluster");
+      browser.see("#page", "4 of 5");
+      cluster.kill(catalog);
+      browser.see("#alert", "The catalog node does not answer");
+      browser.see("#alert", "out of date");
+    } finally {
+      cluster.up();
+    }
+    cluster.ok("merge", "wait", "outage");
+  }
+
+  private void signInAs(String name, String roles) {
+    browser.click("Sign out");
+    browser.type(cluster.ok("user", "add", name, "--role", roles).get("token").asText() + "\n");
+    browser.see("#account", name);
   }
 
   @Test
