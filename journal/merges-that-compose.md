@@ -46,6 +46,9 @@ carries the net change. The code before this change fails 97 of the first 200 se
 | older branch went on with the same values, or held | 17,068, 3,849 | 86, 13 |
 | wrong | 0 | 0 |
 
+The 11 merges that only PostgreSQL failed were traced, and none is wrong. In each, the failing statement is no part of the branch's net change. Either it renames or converts a
+column that both sides end by dropping (`42703`), or it narrows a column that the branch then drops or widens again (`22001`).
+
 The test does not judge whether a conflict was needed. The 11 are 42703 and 22001. We did not trace them; PostgreSQL also runs the steps
 on a column that is dropped later, which a merge leaves out.
 

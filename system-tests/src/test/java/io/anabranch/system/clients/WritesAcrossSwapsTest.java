@@ -56,6 +56,9 @@ class WritesAcrossSwapsTest {
     CONSTRAIN(
         Cost.NOTHING,
         "ALTER TABLE @ ADD UNIQUE (id, last), ADD CHECK (amount > 0), ALTER first SET NOT NULL"),
+    ADD_INDEX(Cost.NOTHING, "CREATE INDEX ON @ (lower(last), amount) WHERE amount > 0"),
+    DROP_COLUMN(Cost.NOTHING, "ALTER TABLE @ DROP twice"),
+    RENAME_COLUMN(Cost.NOTHING, "ALTER TABLE @ RENAME twice TO doubled"),
     REWRITE(Cost.LATER_STATEMENTS, "ALTER TABLE @ ALTER amount TYPE bigint USING amount * 100"),
     FILL(
         Cost.LATER_STATEMENTS,
@@ -99,6 +102,10 @@ class WritesAcrossSwapsTest {
     READ_ANOTHER_TABLE(
         "BEGIN; SELECT * FROM other",
         "UPDATE @ SET amount = 6, first = 'changed' WHERE id = 1; " + insert(10) + "; COMMIT"),
+    UPSERT_MOVE_AND_DELETE(
+        "BEGIN; " + insert(1) + " ON CONFLICT ON CONSTRAINT @_pkey DO UPDATE SET amount = 8",
+        "UPDATE @ SET id = id + 20 WHERE id < 4; DELETE FROM @ WHERE id = 4",
+        "COMMIT"),
     SMALL_COPY(copy(), "+5", "+5", "."),
     COPY_OF_MANY_BATCHES(copy() + "|+300", "+300", "."),
     COPY_IN_A_TRANSACTION("BEGIN|" + copy() + "|+5", ".", "COMMIT");
