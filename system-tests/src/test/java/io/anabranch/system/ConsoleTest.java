@@ -1,9 +1,9 @@
 package io.anabranch.system;
 
-import io.anabranch.testkit.cluster.NodeStatus;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

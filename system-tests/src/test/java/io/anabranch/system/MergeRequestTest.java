@@ -149,9 +149,11 @@ class MergeRequestTest {
   @Test
   void aValueSharedWithAnOwnRowIsNoMisfitOfTheMerge() throws Exception {
     cluster.execute(
-        PRODUCTION, "CREATE TABLE tags (k int, id int, tag text, PRIMARY KEY (k, id), UNIQUE (k, tag))");
+        PRODUCTION,
+        "CREATE TABLE tags (k int, id int, tag text, PRIMARY KEY (k, id), UNIQUE (k, tag))");
     branch("shared");
-    cluster.execute("shared", "ALTER TABLE tags ADD note text", "INSERT INTO tags VALUES (1, 1, 'a')");
+    cluster.execute(
+        "shared", "ALTER TABLE tags ADD note text", "INSERT INTO tags VALUES (1, 1, 'a')");
     cluster.execute(PRODUCTION, "INSERT INTO tags VALUES (1, 2, 'a')");
     JsonNode request = cluster.ok("merge", "request", "shared");
     assertThat(cluster.ok("branch", "misfits", "shared").get("total").asInt()).isOne();

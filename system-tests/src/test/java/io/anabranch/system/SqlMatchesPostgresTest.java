@@ -89,7 +89,8 @@ class SqlMatchesPostgresTest {
         .containsExactly("w" + ",w".repeat(11));
     assertThat(
             cluster.query(
-                TestCluster.PRODUCTION, "SELECT string_agg(DISTINCT word || id % 2, ', ') FROM words"))
+                TestCluster.PRODUCTION,
+                "SELECT string_agg(DISTINCT word || id % 2, ', ') FROM words"))
         .containsExactly("w0, w1");
   }
 

@@ -126,6 +126,10 @@ class TextsMatchPostgresTest {
     compare(
         Stream.of("P1Y", "p1y", "P1y", "PT1H", "Pt1H", " P1D", "P1D ", "p0001-00-02t03:00:00")
             .map("'%s'::interval"::formatted));
+    compare(
+        Stream.of("2147483647 months 29 days", "2147483647 months 30 days", "-1 month 45 days")
+            .map("justify_interval(interval '%s')"::formatted));
+    assertThat(ours("'\\101'::\"char\"")).isEqualTo("0A000");
   }
 
   private static String asFloat(Object number, int bytes) {

@@ -121,7 +121,8 @@ final class Reviewer {
   private static Review.Rows rows(Shards shards, Branch branch) {
     List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
     List<Misfit.Listing> misfits =
-        shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, /* forMerge= */ true));
+        shards.askAll(
+            new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, /* forMerge= */ true));
     Map<String, Long> own =
         summaries.stream()
             .flatMap(summary -> summary.rowsByTable().entrySet().stream())

@@ -121,7 +121,9 @@ public final class Work {
     lasting = initial;
   }
 
-  /** A change of the default level or access mode must not reach the transaction that is under way. */
+  /**
+   * A change of the default level or access mode must not reach the transaction that is under way.
+   */
   private Settings keepingModes(Settings next) {
     return next.with(Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION))
         .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY));

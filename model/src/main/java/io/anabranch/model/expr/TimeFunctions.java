@@ -207,7 +207,8 @@ final class TimeFunctions {
     library.define("/", INTERVAL, INTERVAL, DOUBLE).as(a -> a.interval(0).dividedBy(a.floating(1)));
     library
         .define("justify_interval", INTERVAL, INTERVAL)
-        .as(a -> Interval.ofSpan(a.interval(0).span()));
+        .revised(_ -> true)
+        .as(a -> justify(a.interval(0), a.revised()));
     library.define("to_date", DATE, TEXT, TEXT).stable().as(a -> DateTimes.dateOf(read(a)));
     library
         .define("to_timestamp", TIMESTAMPTZ, TEXT, TEXT)
@@ -330,6 +331,14 @@ final class TimeFunctions {
   private static long makeDate(Arguments a) {
     int year = (int) a.integer(0);
     return DateTimes.date(Math.abs(year), year < 0, (int) a.integer(1), (int) a.integer(2));
+  }
+
+  private static Interval justify(Interval interval, boolean revised) {
+    Interval justified = Interval.ofSpan(interval.span());
+    if (revised && Math.abs(justified.days()) >= Interval.DAYS_PER_MONTH) {
+      throw outOfRange("interval out of range");
+    }
+    return justified;
   }
 
   private static long makeTimestamp(Arguments a) {

@@ -93,7 +93,18 @@ public final class Binder {
     if (name.array()) {
       throw SqlException.unsupported("an array type");
     }
+    // The parser has turned the keyword CHAR into bpchar, so this one was quoted.
+    if (name.name().equals("char")) {
+      throw SqlException.unsupported("the one-byte type \"char\"");
+    }
     return Type.named(name.name(), name.modifiers());
+  }
+
+  /** Tools compare the catalogs' codes with such casts, which mean the same as to char(1). */
+  private static boolean isPlainLetter(Term.Cast cast) {
+    return cast.type().equals(new TypeName("char", List.of(), false))
+        && cast.operand() instanceof Term.Text(String text)
+        && text.matches("\\p{Alnum}");
   }
 
   /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
@@ -122,7 +133,7 @@ public final class Binder {
       case Term.Quantified quantified -> quantified(quantified);
       case Term.Call call -> call(call);
       case Term.Cast cast -> {
-        Type type = type(cast.type());
+        Type type = isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type());
         yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
       }
       case Term.Collate collate -> {

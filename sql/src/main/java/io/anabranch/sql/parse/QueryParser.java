@@ -305,13 +305,8 @@ final class QueryParser {
 
   private Source source() {
     in.refuse("LATERAL", "ROWS FROM");
-    if (in.atAny(
-            "cast",
-            "current_date",
-            "current_timestamp",
-            "localtimestamp",
-            "current_user",
-            "current_schema")
+    if (in.atAny("cast", "current_date", "current_timestamp", "localtimestamp", "current_user")
+        || (in.at("current_schema") && !in.peek(1).is("("))
         || (in.atAny("left", "right") && in.peek(1).is("("))) {
       throw SqlException.unsupported(in.peek().value().toUpperCase(Locale.ROOT) + " in FROM");
     }
@@ -326,7 +321,8 @@ final class QueryParser {
       return inside;
     }
     in.accept("only");
-    RelationName name = in.relation();
+    RelationName name =
+        in.at("current_schema") ? new RelationName(null, in.label()) : in.relation();
     if (in.at("(")) {
       if (!(new CallParser(in, terms).call(name.name()) instanceof Term.Call call)) {
         throw Tokens.syntaxError("window functions are not allowed in FROM");
