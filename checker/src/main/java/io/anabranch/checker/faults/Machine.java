@@ -98,6 +98,12 @@ final class Machine {
     end(Process::destroy);
   }
 
+  /** Begins a clean stop, and does not wait for it. */
+  void askToStop() {
+    mayDie = true;
+    Objects.requireNonNull(process).destroy();
+  }
+
   void pause() {
     signal("STOP");
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -102,12 +103,18 @@ public final class Stage {
    * Freezes the first thread on a side that reaches the failpoint, and harms its node meanwhile.
    */
   void aim(Aim aim, Harm harm) throws IOException {
+    aim(aim, () -> {}, harm);
+  }
+
+  /** The same, for a failpoint that is reached only once {@code cause} has run. */
+  void aim(Aim aim, Runnable cause, Harm harm) throws IOException {
     Path armed = cluster.failpoints(aim.side()).resolve(aim.point());
     Path reached = armed.resolveSibling(aim.point() + ".reached");
     long armedAt = Span.now();
     long unreachedAt = armedAt;
     workload.cycles().favour(aim.course());
     Files.move(Files.writeString(armed.resolveSibling("arming"), "freeze"), armed);
+    cause.run();
     for (long now = armedAt;
         Files.exists(armed) && new Span(armedAt, now).millis() < cluster.aimLimit().toMillis();
         now = Span.now()) {
@@ -126,9 +133,25 @@ public final class Stage {
     }
   }
 
-  /** Waits until a node passes the failpoint. The fault begins there. */
-  void await(Aim aim) throws IOException {
-    aim(aim, _ -> {});
+  /** Freezes every thread that reaches the failpoint while the script plays. */
+  void holdAll(Aim aim, Scenario.Script script) throws IOException {
+    Path armed = cluster.failpoints(aim.side()).resolve(aim.point());
+    Path reached = Files.writeString(armed.resolveSibling(aim.point() + ".reached"), "freeze");
+    // Renaming a file onto another link to it succeeds and changes nothing, so it stays armed.
+    Files.createLink(armed, reached);
+    try {
+      script.play(this);
+    } finally {
+      Files.delete(armed);
+      Files.delete(reached);
+    }
+  }
+
+  /** Waits until a node passes the failpoint, and returns it. The fault begins there. */
+  Optional<Machine> await(Aim aim) throws IOException {
+    var passed = new ArrayList<Machine>();
+    aim(aim, passed::add);
+    return passed.stream().findFirst();
   }
 
   /** Returns the fault as it stands now, unless it missed. */
