@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -28,6 +29,7 @@ final class ServiceChecks {
   /** A transaction is saved after 200 ms of idleness, and the copy has to reach a follower. */
   private static final long SAVED_AFTER_MICROS = 300_000;
 
+  private static final int REFUSED = 3;
   private static final int DIFFERENCE_FOUND = 4;
 
   /**
@@ -130,7 +132,7 @@ final class ServiceChecks {
     for (var command : events.all(Event.Command.class)) {
       findings.require(command.exitCode() != DIFFERENCE_FOUND, Rule.VERIFY_FINDS_NOTHING, command);
       findings.require(
-          command.proper() || duringFault(command.span(), false),
+          command.proper() || duringFault(command.span(), false) || heldByRewrite(command),
           Rule.ONLY_ALLOWED_ERRORS,
           command);
     }
@@ -205,6 +207,34 @@ final class ServiceChecks {
         Rule.ONLY_ALLOWED_ERRORS,
         database,
         attempt);
+  }
+
+  /**
+   * {@code branch wait} is refused if a merge has rewritten values since the branch was created.
+   */
+  private boolean heldByRewrite(Event.Command wait) {
+    String branch = wait.arguments().getLast();
+    return wait.exitCode() == REFUSED
+        && branch.startsWith(Event.Reset.BRANCH_PREFIX)
+        && wait.arguments().equals(List.of("branch", "wait", branch))
+        && events.all(Event.Command.class).stream()
+            .filter(command -> command.arguments().equals(List.of("branch", "create", branch)))
+            .anyMatch(create -> duringRewrite(new Span(create.span().start(), wait.span().end())));
+  }
+
+  private boolean duringRewrite(Span span) {
+    var epochs = new HashMap<Integer, Integer>();
+    events.all(Event.Generation.class).forEach(each -> epochs.put(each.number(), each.epoch()));
+    int epoch = 0;
+    for (var merge : events.all(Event.MergeEnded.class)) {
+      if (merge.state().equals("merged") && epochs.getOrDefault(merge.generation(), 0) > epoch) {
+        epoch++;
+        if (span.overlaps(Objects.requireNonNull(swaps.get(merge.generation())))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean duringReset(String branch, Span span) {

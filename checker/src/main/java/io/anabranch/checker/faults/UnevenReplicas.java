@@ -19,6 +19,7 @@ final class UnevenReplicas {
 
   /** How long the others get to go on without a replica whose work is frozen. */
   private static final int HEAD_START_MILLIS = 20_000;
+
   private static final int SLOW_MILLIS = 12_000;
 
   private final List<Scenario> all = new ArrayList<>();
@@ -47,12 +48,14 @@ final class UnevenReplicas {
           stage.cluster().all().forEach(Machine::start);
           stage.linger();
         });
-    afterSwap("isolate production leader", (stage, unbuilt) -> isolate(stage, other(stage, unbuilt)));
+    afterSwap(
+        "isolate production leader", (stage, unbuilt) -> isolate(stage, other(stage, unbuilt)));
     afterSwap(
         "power loss on everything",
         (stage, _) -> Scenarios.losePower(stage.strike(stage.cluster().all())));
     afterSwap("log trimmed", (stage, _) -> stage.trimLog());
-    for (String point : List.of("switch.armed", "switch.decided", "switch.swapping", "switch.stalled")) {
+    for (String point :
+        List.of("switch.armed", "switch.decided", "switch.swapping", "switch.stalled")) {
       var step = new Aim(point, Side.PRODUCTION, Course.DIRECT);
       add(
           "crash at " + step + ", with one replica unbuilt",
@@ -112,9 +115,7 @@ final class UnevenReplicas {
           stage.strike(stage.cluster().replicas(Side.PRODUCTION)).forEach(Machine::kill);
           wipe(stage, seeded);
         });
-    withOneSeed(
-        "kill another replica than",
-        (stage, seeded) -> kill(stage, other(stage, seeded)));
+    withOneSeed("kill another replica than", (stage, seeded) -> kill(stage, other(stage, seeded)));
   }
 
   private void addHandoverFaults() {
@@ -123,7 +124,10 @@ final class UnevenReplicas {
       inHandover(leader, "kill", UnevenReplicas::kill);
       inHandover(leader, "isolate", UnevenReplicas::isolate);
       inHandover(leader, "freeze", Scenarios::freeze);
-      inHandover(leader, "kill a peer of", (stage, old) -> stage.strike(others(stage, old).getFirst()).kill());
+      inHandover(
+          leader,
+          "kill a peer of",
+          (stage, old) -> stage.strike(others(stage, old).getFirst()).kill());
       add("slow syncs for long on " + leader, stage -> slowSyncs(stage, stage.strike(leader)));
       add("short pauses for long on " + leader, stage -> stutter(stage, stage.strike(leader)));
     }
@@ -139,7 +143,9 @@ final class UnevenReplicas {
         stage -> stage.aim(aim, _ -> Scenarios.losePower(stage.strike(stage.cluster().all()))));
   }
 
-  /** Keeps the others from filling in, lets a branch be used, and strikes the replica that serves. */
+  /**
+   * Keeps the others from filling in, lets a branch be used, and strikes the replica that serves.
+   */
   private void withOneSeed(String name, Scenarios.Blow blow) {
     add(
         name + " the only seeded branch replica",

@@ -98,7 +98,10 @@ public sealed interface Event {
   record Sum(String database, Span span, List<String> queries, long total) implements Event {}
 
   /** A write on a branch, and how many of its rows were left by the reset that followed. */
-  record Reset(String database, Attempt write, long rowsLeft) implements Event {}
+  record Reset(String database, Attempt write, long rowsLeft) implements Event {
+    /** The branches that are reset have this and a number as their names. */
+    public static final String BRANCH_PREFIX = "reset";
+  }
 
   /** The failure of a query that reads several shards at one instant. */
   record SumFailed(String database, Span span, Failure failure) implements Event {}
