@@ -46,6 +46,11 @@ public interface Transport {
    */
   void send(NodeId to, int group, Message message);
 
+  /** Like {@link #send}, but the message may wait a few milliseconds to share a packet. */
+  default void sendUnhurried(NodeId to, int group, Message message) {
+    send(to, group, message);
+  }
+
   /** Serves a record class to the given kinds of node. Any other kind is refused. */
   <R, Q extends Request<R>> Registration serve(
       int group, Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler);

@@ -154,7 +154,8 @@ final class Leadership {
 
   /** Returns whether a majority that can write has been heard from lately. */
   boolean tick() {
-    pipelines.forEach(Pipeline::tick);
+    boolean beat = Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());
+    pipelines.forEach(pipeline -> pipeline.tick(beat));
     handover.tick();
     long able =
         pipelines.stream()

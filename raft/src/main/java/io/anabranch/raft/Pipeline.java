@@ -35,6 +35,7 @@ final class Pipeline {
   private boolean reading;
   private int silentTicks;
   private int idleTicks;
+  private boolean idle;
 
   Pipeline(Replica replica, Leadership leadership, NodeId peer) {
     this.replica = replica;
@@ -78,21 +79,27 @@ final class Pipeline {
     return heardWithin(Ticks.SNAPSHOT_LEASE) && !probing ? match : Long.MAX_VALUE;
   }
 
-  void tick() {
+  void tick(boolean beat) {
     silentTicks++;
     // Entries are answered only once synced, so a follower with a slow disk needs a heartbeat too.
     boolean due = ++idleTicks >= Ticks.HEARTBEAT || silentTicks == Ticks.HEARTBEAT + 1;
-    if (due && !leadership.deaf()) {
-      heartbeat();
+    // An idle group sends one heartbeat early, which brings it into step with the node's others.
+    if ((due || (idle && beat)) && !leadership.deaf()) {
+      replica.transport.sendUnhurried(peer, replica.config.group(), nextHeartbeat());
+      idle = true;
     }
   }
 
-  /** It names the last entry sent, so it also uncovers a lost message or a rolled-back disk. */
   void heartbeat() {
+    replica.send(peer, nextHeartbeat());
+  }
+
+  /** It names the last entry sent, so it also uncovers a lost message or a rolled-back disk. */
+  private Append nextHeartbeat() {
     if (sent < log.oldestIndex()) {
       rewind(sent);
     }
-    send(List.of());
+    return next(List.of());
   }
 
   void pump() {
@@ -128,8 +135,11 @@ final class Pipeline {
   }
 
   private void send(List<Entry> entries) {
-    replica.send(
-        peer,
+    replica.send(peer, next(entries));
+  }
+
+  private Append next(List<Entry> entries) {
+    var message =
         new Append(
             replica.term(),
             leadership.nextSerial(),
@@ -137,12 +147,14 @@ final class Pipeline {
             entries,
             replica.commitIndex(),
             sent == log.oldestIndex(),
-            outranked));
+            outranked);
     idleTicks = 0;
+    idle = false;
     if (!entries.isEmpty()) {
       sent += entries.size();
       inFlight.add(sent);
     }
+    return message;
   }
 
   void accepted(Accepted answer) {

@@ -67,7 +67,15 @@ final class Ticks {
    * would tie.
    */
   static Duration untilNext(NodeId node, long nowNanos) {
-    long phase = Hashing.farmHashFingerprint64().hashUnencodedChars(node.name()).asInt();
-    return LENGTH.minusNanos(Math.floorMod(nowNanos + phase, LENGTH.toNanos()));
+    return LENGTH.minusNanos(Math.floorMod(nowNanos + phase(node), LENGTH.toNanos()));
+  }
+
+  /** Returns whether this is one of the ticks at which all the node's idle groups send heartbeats. */
+  static boolean isBeat(NodeId node, long nowNanos) {
+    return Math.floorDiv(nowNanos + phase(node), LENGTH.toNanos()) % HEARTBEAT == 0;
+  }
+
+  private static long phase(NodeId node) {
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(node.name()).asInt();
   }
 }

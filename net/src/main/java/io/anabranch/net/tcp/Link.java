@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,6 +57,7 @@ final class Link {
   private final NodeId to;
   private final Lane lane;
   private final EventLoop thread;
+  private final UnhurriedTasks unhurried;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final LinkedHashMap<Long, Queued> queued = new LinkedHashMap<>();
   private final Map<Long, Sent> sent = new HashMap<>();
@@ -75,16 +77,27 @@ final class Link {
     this.to = to;
     this.lane = lane;
     thread = endpoint.threads(lane).next();
+    unhurried = new UnhurriedTasks(thread);
   }
 
   /** Queues a request, or a message if there is no call. */
   void submit(Envelope envelope, @Nullable Call<?> call, Duration timeout) {
+    unhurried.release();
+    submit(envelope, call, timeout, thread);
+  }
+
+  /** Queues a message that leaves with the next that is in a hurry, or else a moment later. */
+  void submitUnhurried(Envelope envelope) {
+    submit(envelope, null, Duration.ZERO, unhurried);
+  }
+
+  private void submit(Envelope envelope, @Nullable Call<?> call, Duration timeout, Executor way) {
     if (queuedBytes.getAndAdd(weight(envelope)) > MOST_QUEUED_BYTES) {
       drop(new Queued(envelope, call, null), "too much is queued for it");
       return;
     }
     try {
-      thread.execute(() -> enqueue(envelope, call, timeout));
+      way.execute(() -> enqueue(envelope, call, timeout));
     } catch (RejectedExecutionException e) {
       drop(new Queued(envelope, call, null), "this node is stopping");
     }

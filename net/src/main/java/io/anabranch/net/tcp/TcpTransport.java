@@ -131,6 +131,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   @Override
+  public void sendUnhurried(NodeId to, int group, Message message) {
+    link(to, message.lane()).submitUnhurried(Envelope.of(group, message));
+  }
+
+  @Override
   public void close() {
     Stream.of(endpoint.promptThreads(), endpoint.bulkThreads())
         .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -267,6 +268,23 @@ class TcpTransportTest {
     assertThat(second.knownNodes()).doesNotContain(CLIENT);
     second.listen(new InetSocketAddress(address.host(), address.port()));
     awaitGreeting(second);
+  }
+
+  @Test
+  void unhurriedMessagesKeepTheirPlaceAndNeedNoOtherToLeave() throws IOException {
+    var received = new ConcurrentLinkedQueue<Integer>();
+    echoServer().receive(0, Count.class, NodeKind.ANY, (_, count) -> received.add(count.number()));
+    var client = client();
+    List<Integer> numbers = IntStream.range(0, 2000).boxed().toList();
+    for (int number : numbers) {
+      if (number % 7 == 0) {
+        client.send(SERVER, 0, new Count(number));
+      } else {
+        client.sendUnhurried(SERVER, 0, new Count(number));
+      }
+    }
+    until(() -> received.size() == numbers.size());
+    assertThat(received).containsExactlyElementsOf(numbers);
   }
 
   @Test
