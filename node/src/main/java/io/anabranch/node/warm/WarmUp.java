@@ -34,6 +34,9 @@ public final class WarmUp implements AutoCloseable {
   /** Leading so many does what a rehearsal would. */
   private static final int ENTRIES_THAT_WARM = 30_000;
 
+  /** So does leading fewer, for as long as the compiler needs. */
+  private static final Duration LEADING_THAT_WARMS = Duration.ofSeconds(30);
+
   /** Meanwhile other nodes lead more than their share. */
   private static final Duration LONGEST = Duration.ofSeconds(90);
 
@@ -48,6 +51,7 @@ public final class WarmUp implements AutoCloseable {
   private CompletableFuture<?> rehearsing = CompletableFuture.completedFuture(null);
   private boolean undecided;
   private long entriesLed;
+  private Duration timeLed = Duration.ZERO;
   private volatile boolean closed;
 
   public WarmUp(Path folder, Scheduler scheduler) {
@@ -104,7 +108,9 @@ public final class WarmUp implements AutoCloseable {
     if (!busy || leadsAny(replicas)) {
       undecided &= !caughtUp;
       entriesLed += busy ? newEntries : 0;
-      if (undecided || entriesLed < ENTRIES_THAT_WARM) {
+      timeLed = busy ? timeLed.plus(LOOK) : timeLed;
+      boolean warm = entriesLed >= ENTRIES_THAT_WARM || timeLed.compareTo(LEADING_THAT_WARMS) >= 0;
+      if (undecided || !warm) {
         lookLater(replicas);
       }
     } else {
