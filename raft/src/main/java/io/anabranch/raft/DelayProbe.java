@@ -58,6 +58,10 @@ final class DelayProbe {
   }
 
   void hear(NodeId peer, Timing timing) {
+    if (peer.equals(replica.liveLeader())) {
+      // At a few writes a second, a follower might otherwise rest while its leader samples.
+      quietSeconds = 0;
+    }
     if (sampling) {
       long now = replica.scheduler.nanos();
       offsets.put(peer, timing.sentNanos() - now);

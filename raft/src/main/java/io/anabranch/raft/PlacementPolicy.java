@@ -230,8 +230,9 @@ final class PlacementPolicy {
         .anyMatch(peer -> isSound(view.leader(), peer) && isSlower(condition, peer.condition()));
   }
 
+  /** A replica with no delay is not sampling, so nothing is known of it. */
   private static boolean isSlower(Condition first, Condition second) {
-    return Delays.clearlyWorse(first.delayMicros(), second.delayMicros());
+    return second.delayMicros() > 0 && Delays.clearlyWorse(first.delayMicros(), second.delayMicros());
   }
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */

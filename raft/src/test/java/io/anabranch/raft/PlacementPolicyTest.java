@@ -138,6 +138,15 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void aFollowerThatHasNoSamplesIsNotQuick() {
+    policy = new PlacementPolicy(null, false, 0);
+    leader.delayMillis = 20;
+    preferred.delayMillis = 18;
+    other.delayMillis = 0;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
   void briefTroubleMovesNothing() {
     preferred.cold = true;
     for (int tick = 0; tick < FOR_EVER; tick++) {
