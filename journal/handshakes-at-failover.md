@@ -37,4 +37,4 @@ Both builds ran on the same 120 machines, once each and the new one first: 48 sh
 | From "Stopping" to the next leader | 1,032, 1,002 | 90, 120 |
 | Processors busy with no fault, on machines with one replica and with two | 30%, 46% | 32%, 48% |
 
-So the pings cost about 4% of one core at 96 nodes, and that grows with the cluster. At many hundreds of shards the second option would be better.
+So the pings cost about 4% of one core at 96 nodes, and that grew with the cluster, until [they were removed](idle-connections.md).

@@ -232,7 +232,8 @@ final class PlacementPolicy {
 
   /** A replica with no delay is not sampling, so nothing is known of it. */
   private static boolean isSlower(Condition first, Condition second) {
-    return second.delayMicros() > 0 && Delays.clearlyWorse(first.delayMicros(), second.delayMicros());
+    return second.delayMicros() > 0
+        && Delays.clearlyWorse(first.delayMicros(), second.delayMicros());
   }
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */

@@ -70,7 +70,9 @@ final class Ticks {
     return LENGTH.minusNanos(Math.floorMod(nowNanos + phase(node), LENGTH.toNanos()));
   }
 
-  /** Returns whether this is one of the ticks at which all the node's idle groups send heartbeats. */
+  /**
+   * Returns whether this is one of the ticks at which all the node's idle groups send heartbeats.
+   */
   static boolean isBeat(NodeId node, long nowNanos) {
     return Math.floorDiv(nowNanos + phase(node), LENGTH.toNanos()) % HEARTBEAT == 0;
   }

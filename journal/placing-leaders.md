@@ -1,0 +1,51 @@
+# One policy places leaders
+
+## The problem
+
+At 48 shards a merge waited 409 s for one throttled leader whose followers had finished in 86. And leaders stayed on sick machines: stopping
+one for 40 ms in every 100 took the write p99 from 5 ms to 45, for as long as it lasted. The rules for leaving were branches of one method,
+each with its own idea of a good successor. Two more would have passed the lead back and forth.
+
+`PlacementPolicy` is now one pure class. A move that can wait never goes where another reason would move it from again.
+
+## What to compare
+
+| Option | Verdict |
+| --- | --- |
+| The leader's commit latency against its own past | Not built. It cannot tell a sick leader from more load or slow followers, and a leader that starts sick has no past. |
+| Round trips from the appends, which are free | Not built. A leader sends only while it runs, so it hardly sees its own pauses. And only a trip between the followers shows whose link is slow. |
+| The lateness of ticks | Not built. A tick is 50 ms and a quota's period 100, so ticks can miss every pause. |
+| **Every replica samples timers at random, its syncs and its round trips** | Chosen. It costs each replica 40 timers and 10 messages a second, only under load. |
+
+A leader is always busier than its followers, so the queue of its own work is not sampled. What leaks through anyway is caught by one trial:
+the invitation carries the old leader's delay, and a successor that is as slow stays.
+
+## What the simulation corrected
+
+`SlowLeaderSimulationTest` throttles, delays or slows the disk of one, two or all replicas, or of whichever leads.
+
+| First guess | What happened | Change |
+| --- | --- | --- |
+| Compare present values | With all three throttled, 4 of 200 seeds moved the lead, on a follower's lucky second | A follower reports a peak that halves in 2 s: none of those 200, and 4 of 1,000 |
+| 20 samples a second are enough | Those 4, and 2 in which the lead chased the load | 40 a second: 1 of 1,000 |
+| Add the three delays | One pause counted up to three times, so equal replicas read 70 and 30 ms | Take the longest: none of 1,000 |
+| Sample a sync that is under way | One long sync filled the window | Each counts once, unless it hangs for a second |
+| A slow disk does not hinder a handover | The leader read entries back from it, to send and to apply, and every try ran out of its 200 ms | A leader keeps unapplied entries in memory |
+
+Real processes found one more. At about five writes a second a leader could sample while a follower did not, and no samples read as no delay.
+
+## When the only built replica is slow
+
+In production it does not get the lead. A swap needs a second built replica anyway, so leading from the slow one gains the merge nothing and
+costs every write. If it already leads, it stays until a peer has finished. On a branch the work wins, since a slow answer beats none.
+
+## Results
+
+See [replication](../docs/replication.md#slow-leaders) for the method. Before, the p99 stayed at 45 ms. Now it is back in the fourth second. Of that, 2 s
+are the wait that keeps a burst from moving the lead. Nothing moved with all three replicas throttled, or with the cluster saturated.
+
+## What is left
+
+- A move for slowness or work waits for a warm successor, which can take 90 s after a start.
+- A successor that has only rehearsed uses more processor than its predecessor for its first seconds.
+- Stalls that take under a tenth of the time are below the 90th percentile, though they can own the p99.
