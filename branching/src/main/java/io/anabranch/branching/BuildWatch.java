@@ -16,12 +16,15 @@ import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,19 +37,27 @@ final class BuildWatch {
   /** Below this, a build's time is mostly fixed cost and says little about a merge's. */
   private static final long ROWS_FOR_A_RATE = 25_000;
 
+  /** Each entry reshapes the whole forest, so tables that end one after another share one. */
+  private static final long GATHERING_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Copy(DatabaseId branch, TreeId rows) {}
 
+  /** Tables of one branch that are built here, and the wait for a majority or for their entry. */
+  private record Step(List<Set<TreeId>> tables, CompletableFuture<Void> done) {}
+
   private final MirrorHost host;
-  private final Map<MirrorCommand.Built, CompletableFuture<Void>> awaited = new HashMap<>();
+  private final Map<DatabaseId, Step> awaited = new HashMap<>();
   private final Map<Copy, Long> startNanos = new HashMap<>();
   private final Map<DatabaseId, Long> rowsPerSecond = new HashMap<>();
-  private Set<MirrorCommand.Built> due = Set.of();
+  private final Map<DatabaseId, Set<Set<TreeId>>> due = new LinkedHashMap<>();
+  private long lastStepNanos;
   private @Nullable MirrorState reviewed;
   private boolean scheduled;
   private boolean stopped;
 
   BuildWatch(MirrorHost host) {
     this.host = host;
+    lastStepNanos = host.scheduler().nanos();
   }
 
   /** Runs after every batch. Only one that may change the forest replaces the mirror's state. */
@@ -74,12 +85,12 @@ final class BuildWatch {
 
   private void review() {
     Store store = host.data().store();
-    due = new LinkedHashSet<>();
+    due.clear();
     Set<Copy> copies = new HashSet<>();
     for (BranchEntry entry : host.data().entries()) {
       Branch branch = entry.branch();
       if (branch != null) {
-        branch.targetTrees().forEach(trees -> due.add(new MirrorCommand.Built(entry.id(), trees)));
+        branch.targetTrees().forEach(trees -> due.computeIfAbsent(entry.id(), _ -> new LinkedHashSet<>()).add(trees));
         branch.trees().stream()
             .filter(tree ->
                 !store.isComplete(tree) && store.forest().trees().get(tree) instanceof TreeDef.Rows)
@@ -87,7 +98,7 @@ final class BuildWatch {
       }
     }
     List.copyOf(awaited.keySet()).stream()
-        .filter(built -> !due.contains(built))
+        .filter(id -> !due.getOrDefault(id, Set.of()).containsAll(Objects.requireNonNull(awaited.get(id)).tables()))
         .forEach(this::forget);
     rowsPerSecond.keySet().removeIf(id -> host.data().entry(id) == null);
     noteFinishedCopies();
@@ -113,22 +124,35 @@ final class BuildWatch {
     }
   }
 
-  private void logOnceBuilt(MirrorCommand.Built built) {
-    CompletableFuture<Void> step = awaited.get(built);
-    if (step == null || step.isCompletedExceptionally()) {
-      if (Trees.complete(host.data().store(), built.trees())) {
-        Failpoints.reach("branch.built-here");
-        awaited.put(built, host.shard().awaitTrees(built.trees(), BuildQuorum.MAJORITY));
+  private void logOnceBuilt(DatabaseId id, Set<Set<TreeId>> tables) {
+    Step step = awaited.get(id);
+    if (step == null || step.done().isCompletedExceptionally()) {
+      Store store = host.data().store();
+      Predicate<Set<TreeId>> isBuilt = trees -> Trees.complete(store, trees);
+      long now = host.scheduler().nanos();
+      if (now - lastStepNanos >= GATHERING_NANOS || tables.stream().allMatch(isBuilt)) {
+        List<Set<TreeId>> built = tables.stream().filter(isBuilt).toList();
+        if (!built.isEmpty()) {
+          Failpoints.reach("branch.built-here");
+          lastStepNanos = now;
+          awaited.put(
+              id, new Step(built, host.shard().awaitTrees(union(built), BuildQuorum.MAJORITY)));
+        }
       }
-    } else if (step.isDone() && !host.shard().switching()) {
+    } else if (step.done().isDone() && !host.shard().switching()) {
       // An armed switch must stay able to swap, so its branch's trees are not replaced meanwhile.
       Failpoints.reach("branch.built-on-majority");
-      awaited.put(built, host.shard().propose(built.encode()));
+      var command = new MirrorCommand.Built(id, union(step.tables()));
+      awaited.put(id, new Step(step.tables(), host.shard().propose(command.encode())));
     }
   }
 
-  private void forget(MirrorCommand.Built built) {
-    Objects.requireNonNull(awaited.remove(built)).cancel(false);
+  private static Set<TreeId> union(List<Set<TreeId>> tables) {
+    return tables.stream().flatMap(Set::stream).collect(Collectors.toSet());
+  }
+
+  private void forget(DatabaseId id) {
+    Objects.requireNonNull(awaited.remove(id)).done().cancel(false);
   }
 
   private void noteFinishedCopies() {

@@ -148,7 +148,7 @@ public final class BranchDraft {
     fed = original.catchUp();
   }
 
-  /** Replaces the interim table that was waiting for these trees. */
+  /** Replaces the interim tables that were waiting for no other trees than these. */
   public void built(Set<TreeId> trees) {
     Schema schema = overlay.rows().schema();
     if (fed != null) {
@@ -158,7 +158,7 @@ public final class BranchDraft {
               (_, table) ->
                   table
                       .target()
-                      .filter(target -> target.placement().trees().equals(trees))
+                      .filter(target -> trees.containsAll(target.placement().trees()))
                       .orElse(table));
     }
     Hold held = hold;
@@ -171,7 +171,7 @@ public final class BranchDraft {
                       (_, table) ->
                           table
                               .target()
-                              .filter(target -> held.unfrozen(target).equals(trees))
+                              .filter(target -> trees.containsAll(held.unfrozen(target)))
                               .orElse(table)));
     }
   }

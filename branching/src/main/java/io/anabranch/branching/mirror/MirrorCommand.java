@@ -65,7 +65,7 @@ public sealed interface MirrorCommand {
   @WireTag(0xa538e3)
   record CaughtUp(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
 
-  /** Replaces a branch's interim table with the one that was built for it. */
+  /** Replaces each of a branch's interim tables whose built trees are all among these. */
   @WireTag(0x4b17e2)
   record Built(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
 

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,7 @@ public final class MirrorMachine {
               && new LogEntry(bytes).event() instanceof LogEvent.Swapped ->
           data.tables().shadowTrees();
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
-      case MirrorCommand.Built built when isAwaited(built) -> built.trees();
+      case MirrorCommand.Built built -> awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
       default -> Set.of();
     };
   }
@@ -75,7 +77,7 @@ public final class MirrorMachine {
         }
       }
       case MirrorCommand.Built built -> {
-        if (isAwaited(built)) {
+        if (awaitedTables(built).findAny().isPresent()) {
           edit(batch, built.branch(), draft -> draft.built(built.trees()));
         }
       }
@@ -397,9 +399,9 @@ public final class MirrorMachine {
     }
   }
 
-  private boolean isAwaited(MirrorCommand.Built command) {
+  private Stream<Set<TreeId>> awaitedTables(MirrorCommand.Built command) {
     Branch branch = data.branch(command.branch());
-    return branch != null && branch.targetTrees().contains(command.trees());
+    return branch == null ? Stream.empty() : branch.targetTrees().stream().filter(command.trees()::containsAll);
   }
 
   private boolean isAwaited(MirrorCommand.CaughtUp command) {
