@@ -163,6 +163,7 @@ final class Replica implements ShardHost, LocalShard {
     leader = new Leader(term, this, scans, cursors);
     standings.startLeading(term);
     role().startLeading();
+    store.holdBuilds(!peers.isEmpty() && role().switchQuorum() == BuildQuorum.MAJORITY);
     unfinished.changed();
   }
 
@@ -173,6 +174,7 @@ final class Replica implements ShardHost, LocalShard {
       standings.stopLeading();
       ending.stop();
       role().stopLeading();
+      store.holdBuilds(false);
       unfinished.changed();
     }
   }
