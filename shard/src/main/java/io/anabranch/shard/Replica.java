@@ -163,7 +163,6 @@ final class Replica implements ShardHost, LocalShard {
     leader = new Leader(term, this, scans, cursors);
     standings.startLeading(term);
     role().startLeading();
-    store.holdBuilds(!peers.isEmpty() && role().switchQuorum() == BuildQuorum.MAJORITY);
     unfinished.changed();
   }
 
@@ -174,7 +173,6 @@ final class Replica implements ShardHost, LocalShard {
       standings.stopLeading();
       ending.stop();
       role().stopLeading();
-      store.holdBuilds(false);
       unfinished.changed();
     }
   }

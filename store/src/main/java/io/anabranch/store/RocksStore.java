@@ -293,11 +293,6 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
-  public void holdBuilds(boolean hold) {
-    builder.hold(hold);
-  }
-
-  @Override
   public long diskBytes(TreeId id) {
     Tree tree = ledger.shape().tree(id);
     return tree == null || tree.spaces() == null

@@ -47,9 +47,6 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Returns whether every tree is built and all unused disk is freed. Any thread. */
   boolean settled();
 
-  /** While set, no large build starts. */
-  void holdBuilds(boolean hold);
-
   /** Returns the bytes of disk that a tree takes. */
   long diskBytes(TreeId tree);
 

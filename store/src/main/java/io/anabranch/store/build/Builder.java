@@ -49,8 +49,6 @@ public final class Builder {
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
   private final Map<TreeId, BuildProgress> failures = new HashMap<>();
   private final SequencedSet<Long> queued = new LinkedHashSet<>();
-  private final SequencedSet<Long> held = new LinkedHashSet<>();
-  private boolean holding;
   private int smallJobs;
   private boolean announcementDue;
   private volatile Runnable listener = () -> {};
@@ -107,7 +105,6 @@ public final class Builder {
       Job job = jobs.get(id);
       if (build == null) {
         queued.remove(id);
-        held.remove(id);
         if (job != null) {
           job.cancel();
         }
@@ -115,8 +112,6 @@ public final class Builder {
         build.members().forEach(member -> failures.remove(member.id()));
         if (Job.isSmall(build, workers)) {
           queued.add(id);
-        } else if (holding) {
-          held.add(id);
         } else {
           start(build);
         }
@@ -124,13 +119,6 @@ public final class Builder {
     }
     startQueued();
     failures.keySet().removeIf(id -> ledger.shape().tree(id) == null);
-  }
-
-  public void hold(boolean hold) {
-    holding = hold;
-    while (!holding && !stopped && !held.isEmpty()) {
-      start(Objects.requireNonNull(ledger.shape().build(held.removeFirst())));
-    }
   }
 
   private void startQueued() {
