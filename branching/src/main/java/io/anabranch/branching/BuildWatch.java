@@ -90,7 +90,10 @@ final class BuildWatch {
     for (BranchEntry entry : host.data().entries()) {
       Branch branch = entry.branch();
       if (branch != null) {
-        branch.targetTrees().forEach(trees -> due.computeIfAbsent(entry.id(), _ -> new LinkedHashSet<>()).add(trees));
+        branch
+            .targetTrees()
+            .forEach(
+                trees -> due.computeIfAbsent(entry.id(), _ -> new LinkedHashSet<>()).add(trees));
         branch.trees().stream()
             .filter(tree ->
                 !store.isComplete(tree) && store.forest().trees().get(tree) instanceof TreeDef.Rows)
@@ -98,7 +101,9 @@ final class BuildWatch {
       }
     }
     List.copyOf(awaited.keySet()).stream()
-        .filter(id -> !due.getOrDefault(id, Set.of()).containsAll(Objects.requireNonNull(awaited.get(id)).tables()))
+        .filter(id ->
+            !due.getOrDefault(id, Set.of())
+                .containsAll(Objects.requireNonNull(awaited.get(id)).tables()))
         .forEach(this::forget);
     rowsPerSecond.keySet().removeIf(id -> host.data().entry(id) == null);
     noteFinishedCopies();

@@ -49,7 +49,8 @@ public final class MirrorMachine {
               && new LogEntry(bytes).event() instanceof LogEvent.Swapped ->
           data.tables().shadowTrees();
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
-      case MirrorCommand.Built built -> awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
+      case MirrorCommand.Built built ->
+          awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
       default -> Set.of();
     };
   }
@@ -401,7 +402,9 @@ public final class MirrorMachine {
 
   private Stream<Set<TreeId>> awaitedTables(MirrorCommand.Built command) {
     Branch branch = data.branch(command.branch());
-    return branch == null ? Stream.empty() : branch.targetTrees().stream().filter(command.trees()::containsAll);
+    return branch == null
+        ? Stream.empty()
+        : branch.targetTrees().stream().filter(command.trees()::containsAll);
   }
 
   private boolean isAwaited(MirrorCommand.CaughtUp command) {
