@@ -42,7 +42,8 @@ costs every write. If it already leads, it stays until a peer has finished. On a
 ## Results
 
 See [replication](../docs/replication.md#slow-leaders) for the method. Before, the p99 stayed at 45 ms. Now it is back in the fourth second. Of that, 2 s
-are the wait that keeps a burst from moving the lead. Nothing moved with all three replicas throttled, or with the cluster saturated.
+are the wait that keeps a burst from moving the lead. Nothing moved with the cluster saturated. With all three replicas throttled, the lead
+went back once to the preferred one, which was then no worse than the rest.
 
 ## What is left
 
