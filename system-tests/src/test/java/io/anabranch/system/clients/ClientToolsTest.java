@@ -128,8 +128,41 @@ class ClientToolsTest {
 
   @Test
   void nodePostgresWorks(@TempDir Path folder) throws Exception {
-    for (String file : List.of("package.json", "client.js")) {
-      Files.copy(Program.RESOURCES.resolve("node").resolve(file), folder.resolve(file));
+    install("node", "client.js", folder);
+    assertThat(Program.start(production, folder, "node", "client.js").succeeded()).contains("done");
+  }
+
+  @Test
+  void knexAndTypeOrmMigrateABranchWithTheirDefaults(@TempDir Path folder) throws Exception {
+    install("migrators", "migrate.js", folder);
+    cluster.ok("branch", "create", "migrated");
+    assertMigrates(folder, "migrated", 1, 1);
+    assertMigrates(folder, "migrated", 2, 1);
+
+    cluster.merge("migrated");
+    cluster.ok("record-migrations", "migrated");
+    cluster.ok("branch", "create", "later");
+    cluster.ok("branch", "wait", "later");
+    assertMigrates(folder, TestCluster.PRODUCTION, 2, 0);
+    assertMigrates(folder, "later", 2, 0);
+    cluster.ok("branch", "drop", "migrated");
+    cluster.ok("branch", "drop", "later");
+  }
+
+  private static void assertMigrates(Path folder, String database, int known, int pending)
+      throws Exception {
+    for (String tool : List.of("knex", "typeorm")) {
+      assertThat(
+              Program.start(cluster.url(database), folder, "node", "migrate.js", tool, "" + known)
+                  .succeeded())
+          .as("%s on %s", tool, database)
+          .contains(pending + " pending");
+    }
+  }
+
+  private static void install(String project, String script, Path folder) throws Exception {
+    for (String file : List.of("package.json", script)) {
+      Files.copy(Program.RESOURCES.resolve(project).resolve(file), folder.resolve(file));
     }
     Program.start(
             production,
@@ -140,7 +173,6 @@ class ClientToolsTest {
             "--prefer-offline",
             "--no-audit")
         .succeeded();
-    assertThat(Program.start(production, folder, "node", "client.js").succeeded()).contains("done");
   }
 
   @Test
