@@ -10,17 +10,12 @@ import java.util.function.IntConsumer;
  */
 final class Sorter implements Sink {
   private static final int BOOKKEEPING_BYTES = 2 * Integer.BYTES + KeyOrder.BYTES_PER_ENTRY;
-  private static final int FETCHED_TOGETHER = 64;
-  private static final int CACHED_BYTES = 256 << 10;
 
   private final FileSink file;
   private final int limitBytes;
   private final Chunk held = new Chunk();
   private final Chunk sorted = new Chunk();
   private final KeyOrder order;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-  private int fetched;
 
   /** Makes a sorter that reports its work as so many bytes, often enough to be paced by. */
   Sorter(FileSink file, int limitBytes, IntConsumer worked) {
@@ -68,27 +63,11 @@ final class Sorter implements Sink {
     held.clear();
   }
 
+  /** Sorted entries lie scattered. In a loop this short, their loads wait for memory together. */
   private void gather(int from) {
     sorted.clear();
     for (int place = from; place < held.count() && !sorted.isFull(); place++) {
-      if (place % FETCHED_TOGETHER == 0 && held.bytes() > CACHED_BYTES) {
-        fetch(place, Math.min(held.count(), place + FETCHED_TOGETHER));
-      }
       sorted.add(held, order.entryAt(place));
     }
-  }
-
-  /**
-   * Brings entries into the processor's cache. Sorted entries lie scattered, and these loads wait
-   * for memory together where those of the copies would wait in turn.
-   */
-  private void fetch(int from, int to) {
-    byte[] data = held.data();
-    int sum = 0;
-    for (int place = from; place < to; place++) {
-      int entry = order.entryAt(place);
-      sum += data[held.start(entry)] + data[held.start(entry + 1) - 1];
-    }
-    fetched = sum;
   }
 }

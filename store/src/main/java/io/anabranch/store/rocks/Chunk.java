@@ -115,8 +115,8 @@ public final class Chunk {
   public void add(
       byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
     int start = extend(keyLength, valueLength);
-    Copies.append(key, keyFrom, data, start, keyLength);
-    Copies.append(value, valueFrom, data, start + keyLength, valueLength);
+    System.arraycopy(key, keyFrom, data, start, keyLength);
+    System.arraycopy(value, valueFrom, data, start + keyLength, valueLength);
   }
 
   public void add(Chunk other, int entry) {

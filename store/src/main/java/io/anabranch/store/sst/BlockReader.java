@@ -1,7 +1,6 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Chunk;
-import io.anabranch.store.rocks.Copies;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
 import java.util.Arrays;
@@ -93,7 +92,7 @@ final class BlockReader {
     if (keyLength > key.length) {
       key = Arrays.copyOf(key, 2 * keyLength);
     }
-    Copies.append(bytes, at, key, shared, rest);
+    System.arraycopy(bytes, at, key, shared, rest);
   }
 
   /** Returns whether the key differs from the one before only in its tag. */

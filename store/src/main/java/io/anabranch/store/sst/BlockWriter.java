@@ -1,7 +1,6 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Chunk;
-import io.anabranch.store.rocks.Copies;
 import io.anabranch.store.rocks.Space;
 
 /**
@@ -62,11 +61,11 @@ final class BlockWriter {
   }
 
   private static int body(byte[] data, int start, int split, int end, byte[] out, int at) {
-    Copies.append(data, start, out, at, split - start);
+    System.arraycopy(data, start, out, at, split - start);
     at += split - start;
     Format.LONG.set(out, at, (long) Format.VALUE);
     at += Format.TAG_BYTES;
-    Copies.append(data, split, out, at, end - split);
+    System.arraycopy(data, split, out, at, end - split);
     return at + end - split;
   }
 
