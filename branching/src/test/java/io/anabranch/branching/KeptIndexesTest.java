@@ -82,7 +82,9 @@ final class KeptIndexesTest {
   void anIndexOutlastsAChangeThatIsRefusedAndTwoThatAreNot() {
     Set<TreeId> before = indexTrees();
 
-    assertThat(pair.ddl(PRODUCTION, "ALTER TABLE t ADD x int GENERATED ALWAYS AS (1 / (n - 20)) STORED"))
+    assertThat(
+            pair.ddl(
+                PRODUCTION, "ALTER TABLE t ADD x int GENERATED ALWAYS AS (1 / (n - 20)) STORED"))
         .hasSize(1);
     assertThat(pair.ddl(PRODUCTION, "ALTER TABLE t ADD x int DEFAULT 7")).isEmpty();
     pair.delete(PRODUCTION, "2,20,B,7");

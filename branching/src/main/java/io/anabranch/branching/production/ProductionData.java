@@ -1,6 +1,5 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEntry;
@@ -11,6 +10,7 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
