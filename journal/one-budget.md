@@ -67,12 +67,12 @@ Separate allowances for processor and disk were not built. A slow disk shows in 
 
 ## Wrong guesses
 
-- **Learning the usual p99 from the latest quiet writes.** A branch node's build on the same machine raised it fourfold, and the merge then ran unchecked, at a p99 of 62 ms. It now
+- **Learning the usual p99 from the latest quiet writes.** A branch node's build on the same machine doubled it within seconds, and a later merge ran nearly unchecked, at a p99 of 62 ms. It now
   takes one of the better windows of three minutes, and branch nodes on a production node's machine give way too.
 - **Taking any latency at the floor as unavoidable.** A burst of compiling then licensed 30 s of harm. Now the machine must be 40% idle as well.
-- **A timer of 20 ms to find stalls.** In the model that `BudgetTest` runs, it fell into step with a quota's period and the process stood still for 21% of the time. Naps are now of random length, and
-  that share is under 3%.
-- **Adding up the evidence of syncs and wake-ups.** A thousand good syncs hid each stall.
+- **A timer of 20 ms to find stalls.** In the model that `BudgetTest` runs, it fell into step with a quota's period and the process stood still for 21% of the time. Naps of random length
+  took that to 11%.
+- **Adding up the evidence of syncs and wake-ups.** Good syncs hid the stalls. With the two kept apart it was 8%, and under 3% once a usual wait of zero no longer meant an unknown one.
 - **Aiming at 1% of slow writes.** That leaves the p99 at the very edge: 1.3 to 1.4 times idle in the model. It aims at 0.8%.
 
 ## What is left
@@ -87,4 +87,8 @@ Together, the target of 1.25 times is **not met**, and the budget trades much sp
 Builders had only 1.5 of the 8 cores then, and a quarter of the machine was idle. The rest of the harm is from work that the budget does not hold back: the compiler, and compactions at their floor, which
 run at normal priority and do not yield.
 
-A real quota and 48 shards were tried only in the model. Builds give the kernel no advice about the page cache.
+With one replica at 1,000 writes/s, the rules merged in 7.5 s at a p99 of 12.5 ms, against 4.9 idle. The budget, with a floor of 0.25 processors and a newer builder, took 33.3 s at 7.0 ms, against 2.4 idle.
+So even at its floor it did not reach the target there. A later run with three replicas took 66 s at 5.3 times idle. The floor of awaited work is therefore now a tenth of the machine, and that of other work is lower.
+
+A real quota and 48 shards were tried only in the model. Builds give the kernel no advice about the page cache, and no served table larger than memory was measured: nodes with `memory = "512MB"` were killed in a
+control group of 600 MB during the load, at about 10 million of 50 million rows.

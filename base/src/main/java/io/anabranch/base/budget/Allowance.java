@@ -43,7 +43,10 @@ final class Allowance {
   /** Reports of slow writes come from other nodes up to half a second after their cause. */
   private static final double BLAME_KEPT = 0.9;
 
-  private static final double NEAR_FLOOR = 1.5;
+  /** With less than this share of the machine, a merge takes far longer and writes gain little. */
+  private static final double LEAST_AWAITED_SHARE = 0.1;
+
+  private static final double NEAR_FLOOR = 1.2;
 
   /**
    * What one step has seen.
@@ -66,15 +69,16 @@ final class Allowance {
       boolean awaited) {}
 
   private final double first;
-  private final double least;
+  private final double leastAwaited;
   private final double most;
+  private double least;
   private double processors;
   private double processorBlame;
   private double diskBlame;
 
   Allowance(int machineProcessors) {
     most = machineProcessors;
-    least = Math.max(Shares.floor(Priority.AWAITED), most / 32);
+    leastAwaited = Math.max(Shares.floor(Priority.AWAITED), most * LEAST_AWAITED_SHARE);
     first = Math.max(most / 8, Math.min(1, most / 2));
     processors = first;
   }
@@ -88,6 +92,7 @@ final class Allowance {
     } else {
       processors += RETURN * (Math.max(first, seen.used()) - processors);
     }
+    least = seen.awaited() ? leastAwaited : Shares.floor(Priority.BEHIND);
     processors = Math.clamp(processors, least, most);
   }
 

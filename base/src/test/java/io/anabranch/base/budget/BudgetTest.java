@@ -117,7 +117,11 @@ class BudgetTest {
     othersBusy = PROCESSORS;
     var work = new Work(budget, AWAITED, 8);
     run(5);
-    assertThat(work.processorsOver(60)).isCloseTo(0.25, within(0.02));
+    assertThat(work.processorsOver(60)).isCloseTo(0.8, within(0.02));
+    work.stopped = true;
+    var behind = new Work(budget, BEHIND, 8);
+    run(10);
+    assertThat(behind.processorsOver(10)).isCloseTo(0.1, within(0.02));
   }
 
   @Test
@@ -177,7 +181,7 @@ class BudgetTest {
     slowdownHere = 3;
     var work = new Work(budget, AWAITED, 8);
     run(1);
-    assertThat(work.processorsOver(1)).isCloseTo(0.25, within(0.05));
+    assertThat(work.processorsOver(1)).isCloseTo(0.8, within(0.05));
     assertThat(work.processorsOver(120)).isGreaterThan(4);
   }
 
