@@ -26,7 +26,8 @@ That machine is slower than the one above, and its speed drifted by 15% within m
   reports its work as it goes, where a large sort used to run to its end without yielding.
 - **Checksums.** XXH3 in Java took 46 ns a row. CRC32C does not show in the profile. RocksDB now writes it too.
 
-In running nodes, with 5 million rows and no load, a first build cost 1.63 µs a row on a branch and 1.40 in production. That is one run.
+In running nodes on that machine, with 5 million rows, one replica and no load, the merge went from 1.81 µs a row to 1.40. The branch's first build, which
+no rehearsal precedes, went only from 1.69 to 1.63. That is one run each, and the later one also had the node's new budget and a branch's single build.
 
 ## Compression
 

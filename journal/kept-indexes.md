@@ -28,6 +28,18 @@ it was built.
   says whether to keep.
 - A kept index stays in the column family of the old rows. Those are then deleted by range, and not with their family.
 
+## Measured
+
+One shard with one replica and no load, on a four-core EPYC virtual machine. The table had a million rows and twelve indexes, and the change widened one column and
+added a generated one. One run each, and the later one also had the faster builder and the node's new budget.
+
+| | Before | Now |
+| --- | --- | --- |
+| Production's builder threads, µs a row | 11.5 | 0.79 |
+| `merge apply`, seconds | 8.5 | 0.93 |
+| The same in MB/s of `COPY` text, against the standard change's | 12 against 83 | 108 against 142 |
+
 ## What is left
 
+The branch still spent about 8.6 µs a row on that table, against 10.5 before.
 A mirror still builds the indexes of its own shadow, unless it adopts a branch's table, as it does in a merge.
