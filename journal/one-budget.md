@@ -87,8 +87,17 @@ Together, the target of 1.25 times is **not met**, and the budget trades much sp
 Builders had only 1.5 of the 8 cores then, and a quarter of the machine was idle. The rest of the harm is from work that the budget does not hold back: the compiler, and compactions at their floor, which
 run at normal priority and do not yield.
 
-With one replica at 1,000 writes/s, the rules merged in 7.5 s at a p99 of 12.5 ms, against 4.9 idle. The budget, with a floor of 0.25 processors and a newer builder, took 33.3 s at 7.0 ms, against 2.4 idle.
-So even at its floor it did not reach the target there. A later run with three replicas took 66 s at 5.3 times idle. The floor of awaited work is therefore now a tenth of the machine, and that of other work is lower.
+A later run with three replicas took 66 s at 5.3 times idle. Its awaited work had a floor of 0.25 processors, and the floors of six nodes' other work filled the machine. Awaited work now
+gets at least a tenth of the machine, and other work less. That was measured only with one replica, at 1,000 writes/s. The budget's rows have a newer builder than the rules' row.
+
+| Together, one replica | Merge, s | Its p99, ms | Idle p99 |
+| --- | --- | --- | --- |
+| The eleven rules | 7.5 | 12.5 | 4.9 |
+| A floor of 0.25 processors | 33.3 | 7.0 | 2.4 |
+| **A floor of a tenth of the machine** | 8.3 | 8.1 | 4.5 |
+| That, tolerating four times the usual p99 while half of the machine is idle | 8.8 | 7.0 | 4.4 |
+
+The last row gained no speed, and doubled the p99 in the model, so it was dropped. The runs' hosts differed, as the idle column shows.
 
 A real quota and 48 shards were tried only in the model. Builds give the kernel no advice about the page cache, and no served table larger than memory was measured: nodes with `memory = "512MB"` were killed in a
 control group of 600 MB during the load, at about 10 million of 50 million rows.
