@@ -52,6 +52,19 @@ files and ingesting them would remove most of the drain, and is not tried.
 Other writes still passed 100 ms in four of nine runs, once by far (416 ms), and the cause was not traced. A statement's first piece is eight times the
 size of the others, and RocksDB may stall a write when flushes fall behind; either could be it.
 
+### A unit that cost ten
+
+With a merge blocked on a unique index, an `UPDATE` of its 10,000 duplicates still held other writes too long. A profile of the shard's thread put a third of
+its time in the searches of the shadow's index, which a row's cost counted as one plain write. It now counts ten more. On one machine of 8 cores, with three replicas,
+two alternating runs of four such updates each:
+
+| | the slowest other write, ms | the `UPDATE`, s |
+| --- | --- | --- |
+| one unit | 43 to 148 | 0.5 to 0.9 |
+| eleven | 18 to 45 | 0.8 to 1.2 |
+
+The same update with no merge held others for 19 to 30 ms. Only a shadow's indexes count so, since ordinary loads would otherwise be staged much sooner.
+
 ## Wrong guesses
 
 - We expected to keep only a range of step numbers for undo. A retry after a failover reuses them.

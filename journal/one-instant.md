@@ -61,3 +61,10 @@ transaction's inserts. It now finds its rows at one instant. Choosing that insta
 move the row again, so the first way remains as a fallback. It first applied to any third retry, and the simulation showed half a transaction to a
 `FOR UPDATE`. Then only a row that really left, or an instant that expired, led to it, which made the wrong answer rare but left it possible.
 Now the fallback only locks. The statement then runs at an instant like any other, and its rows can no longer move. An instant that keeps expiring is an error.
+
+## A swap has no stamp of its own
+
+Each shard swaps at whatever stamp it has then, so one instant can hold the old schema on one shard and the new on another. A query that meets that is planned again.
+We overlooked that a `UNION` may send rows before it reads its second part: 6 of 512 simulated seeds then failed a lone query with `40001`. Before its first
+row leaves, a statement with several reads now fences the shards that it has yet to read, and checks their schemas. Sharing one stamp among a swap's shards would
+not have been enough, since the gateway's cached schema can be stale with no swap under way.

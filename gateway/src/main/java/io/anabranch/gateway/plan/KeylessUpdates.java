@@ -12,7 +12,6 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.sql.Operation.Assignment;
 import io.anabranch.sql.print.SqlPrinter;
-import io.anabranch.sql.syntax.Term;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +24,6 @@ final class KeylessUpdates {
   private static final int MOST_CHARACTERS = 4_000;
 
   private KeylessUpdates() {}
-
-  /** Keys that a query supplies are not fixed: that is how a backfill is cut into batches. */
-  static boolean fixesKey(Access access, @Nullable Term where) {
-    return access.isByFullKey()
-        && (where == null
-            || !where.contains(term ->
-                term instanceof Term.Subquery query && query.use() == Term.Subquery.Use.ARRAY));
-  }
 
   static KeylessUpdate describe(
       Table table, Access access, List<Assignment> assignments, Execution execution) {

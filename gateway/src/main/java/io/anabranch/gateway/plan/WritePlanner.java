@@ -51,7 +51,7 @@ final class WritePlanner {
                     renumbered(assignments, renumber),
                     returning.values.stream().map(renumber).toList()));
     Mover mover = Mover.of(planning.schema, table, assignments);
-    boolean keyless = !KeylessUpdates.fixesKey(access, update.where());
+    boolean keyless = !access.isByFullKey();
     return new WritePlan(
         "UPDATE",
         returning.columns,
