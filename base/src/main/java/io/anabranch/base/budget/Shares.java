@@ -17,6 +17,15 @@ final class Shares {
    */
   private static final double HEADROOM = 2;
 
+  /**
+   * Awaited work that runs flat out keeps at least this many processors. A copy's threads outrank a
+   * builder's, so on a small machine the copy would shrink the build's use, and so grow its own.
+   */
+  private static final double LEAST_AWAITED_CLAIM = 2;
+
+  /** It keeps them over this many steps without work, as between two stages of a build. */
+  private static final int STEPS_CLAIM_LASTS = 10;
+
   /** Work is paid for after it is done, so this much of the past counts in its favour. */
   private static final long CREDIT_NANOS = Duration.ofMillis(4).toNanos();
 
@@ -30,6 +39,7 @@ final class Shares {
   }
 
   private final Map<Priority, Share> shares = new EnumMap<>(Priority.class);
+  private int stepsOfClaimLeft;
 
   Shares(double allowance, long now) {
     for (Priority priority : Priority.values()) {
@@ -79,6 +89,10 @@ final class Shares {
       share.used = (double) share.spentNanos.getAndSet(0) / stepNanos;
       used += share.used;
     }
+    stepsOfClaimLeft =
+        of(Priority.AWAITED).used > floor(Priority.BEHIND)
+            ? STEPS_CLAIM_LASTS
+            : Math.max(0, stepsOfClaimLeft - 1);
     return used;
   }
 
@@ -92,6 +106,9 @@ final class Shares {
               ? UNBOUNDED
               : Math.max(floor(priority), allowance - claimed);
       claimed += HEADROOM * share.used;
+      if (flatOut && stepsOfClaimLeft > 0) {
+        claimed = Math.max(claimed, LEAST_AWAITED_CLAIM);
+      }
     }
   }
 

@@ -1,0 +1,37 @@
+package io.anabranch.base.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SharesTest {
+  private static final long STEP_NANOS = Budget.STEP.toNanos();
+  private static final int PROCESSORS = 2;
+
+  private final Shares shares = new Shares(PROCESSORS, 0);
+
+  @Test
+  void aBuildThatACopyHasSqueezedStillHoldsTheCopyAtItsFloor() {
+    step(0.4);
+
+    assertThat(shares.granted(Priority.BEHIND)).isEqualTo(Shares.floor(Priority.BEHIND));
+  }
+
+  @Test
+  void workBehindWaitsOutAShortGapAndThenTakesTheMachine() {
+    step(2);
+    step(0);
+    assertThat(shares.granted(Priority.BEHIND)).isEqualTo(Shares.floor(Priority.BEHIND));
+
+    for (int i = 0; i < 10; i++) {
+      step(0);
+    }
+    assertThat(shares.granted(Priority.BEHIND)).isGreaterThanOrEqualTo(PROCESSORS);
+  }
+
+  private void step(double awaitedProcessors) {
+    shares.count(Priority.AWAITED, (long) (awaitedProcessors * STEP_NANOS));
+    shares.measure(STEP_NANOS);
+    shares.divide(PROCESSORS, true);
+  }
+}
