@@ -43,7 +43,7 @@ final class Loader implements AutoCloseable {
     rows = ROWS_PER_SHARD * shards;
     session.execute(
         tables.named(
-            "CREATE TABLE @loads (line integer, number integer, filler text, PRIMARY KEY (line, number))"));
+            "CREATE TABLE @loads (line integer, number integer, filler text, echo integer, PRIMARY KEY (line, number))"));
   }
 
   void step() {
@@ -65,7 +65,7 @@ final class Loader implements AutoCloseable {
   private Sent send(int number) {
     List<String> lines =
         IntStream.range(0, rows)
-            .mapToObj(line -> line + "\t" + number + "\t" + FILLER + "\n")
+            .mapToObj(line -> line + "\t" + number + "\t" + FILLER + "\t" + line + "\n")
             .toList();
     long start = Span.now();
     try {
@@ -78,7 +78,10 @@ final class Loader implements AutoCloseable {
 
   private void count(Sent sent) {
     long found =
-        insist("SELECT count(*) FROM @loads WHERE number = ? AND filler = ?", sent.number(), FILLER)
+        insist(
+                "SELECT count(*) FROM @loads WHERE number = ? AND filler = ? AND echo = line",
+                sent.number(),
+                FILLER)
             .getFirst();
     history.add(new Event.Copy(sent.span(), sent.outcome(), sent.failure(), rows, found));
     insist("DELETE FROM @loads WHERE number = ?", sent.number());

@@ -133,7 +133,7 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
             "DROP INDEX IF EXISTS @by_amount_%d".formatted(old),
             // Large commits and slow COPYs then cross the swap of their own tables.
             bulk ? "ALTER TABLE @bulk ALTER last TYPE " + width : "",
-            bulk ? "ALTER TABLE @loads ALTER number TYPE " + width : "")
+            bulk ? "ALTER TABLE @loads ALTER echo TYPE " + width : "")
         .filter(sql -> !sql.isEmpty())
         .map(this::named)
         .toList();
