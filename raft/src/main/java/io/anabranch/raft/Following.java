@@ -58,7 +58,7 @@ final class Following {
     commit();
   }
 
-  private void commit() {
+  void commit() {
     replica.commit(Math.min(leaderCommit, held));
   }
 

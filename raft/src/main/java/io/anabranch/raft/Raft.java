@@ -174,6 +174,11 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
+  public void applyNow() {
+    strand.execute(replica::applyNow);
+  }
+
+  @Override
   public void refetch(String reason) {
     strand.execute(() -> replica.refetch(reason));
   }

@@ -35,6 +35,9 @@ public interface RaftGroup<R> extends AutoCloseable {
   /** Offers a stalled state machine its commands again. Harmless at any other time. */
   void resume();
 
+  /** Makes a follower apply now what it knows to be committed, since somebody waits for that. */
+  void applyNow();
+
   /** Stops applying, and installs a snapshot of the leader's that is at least as new. */
   void refetch(String reason);
 

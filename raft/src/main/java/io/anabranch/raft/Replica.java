@@ -384,6 +384,12 @@ final class Replica {
     }
   }
 
+  void applyNow() {
+    if (following != null) {
+      following.commit();
+    }
+  }
+
   /**
    * A leader applies what its followers have synced without waiting for its own disk. Anyone else
    * waits, so that no crash leaves a state that the log on disk contradicts.

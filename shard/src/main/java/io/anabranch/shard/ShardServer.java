@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+import io.anabranch.store.TreeId;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeKind;
@@ -130,7 +131,7 @@ public final class ShardServer implements AutoCloseable {
             peers,
             (_, request) ->
                 CompletableFuture.supplyAsync(
-                    () -> TreeProgress.of(replica.store(), request.trees()), loop)));
+                    () -> progressOf(request.trees()), loop)));
     registrations.add(
         transport.serve(
             group,
@@ -161,7 +162,14 @@ public final class ShardServer implements AutoCloseable {
             (_, times) -> replica.scheduler().budget().wrote(times.nanos(), times.undisturbed())));
   }
 
+  /** The leader asks while a switch waits, so the entry that starts it should not wait for a tick. */
+  private TreeProgress progressOf(List<TreeId> trees) {
+    replica.raft().applyNow();
+    return TreeProgress.of(replica.store(), trees);
+  }
+
   private CompletableFuture<PeerRequests.Digests> digestsAt(long index) {
+    replica.raft().applyNow();
     boolean applied = replica.store().appliedIndex() >= index;
     return replica
         .digests()

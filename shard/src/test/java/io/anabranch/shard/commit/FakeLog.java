@@ -69,6 +69,9 @@ final class FakeLog implements RaftGroup<Long> {
   }
 
   @Override
+  public void applyNow() {}
+
+  @Override
   public void resume() {
     throw new AssertionError("no part of a commit");
   }
