@@ -356,9 +356,10 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
-  public Donor openDonor(Path checkpoint) {
+  public Donor openDonor(Path checkpoint, Set<String> verifiedFiles) {
     // Every replica takes these same files, so none would have a good copy of a bad block.
-    Storage.verify(checkpoint, storage.workers().scheduler().budget(), builder.priority());
+    Storage.verify(
+        checkpoint, verifiedFiles, storage.workers().scheduler().budget(), builder.priority());
     Path scratch = donors.resolve(Long.toString(donorCount.incrementAndGet()));
     return Failures.call(
         () -> new RocksDonor(rocks, ledger.staging(), storage.tuning(), checkpoint, scratch));

@@ -140,13 +140,30 @@ public final class Storage implements AutoCloseable {
    * @throws StoreException if one is damaged
    */
   public static void verify(Path checkpoint, Budget budget, Priority priority) {
+    verify(checkpoint, Set.of(), budget, priority);
+  }
+
+  static void verify(Path checkpoint, Set<String> verifiedFiles, Budget budget, Priority priority) {
     Checksums.verify(
         checkpoint,
         table -> {
-          Duration wait = budget.spend(priority, Cost.CHECK, table.toFile().length());
-          Uninterruptibles.sleepUninterruptibly(wait);
-          TableCheck.verify(table);
+          if (!verifiedFiles.contains(table.getFileName().toString())) {
+            Duration wait = budget.spend(priority, Cost.CHECK, table.toFile().length());
+            Uninterruptibles.sleepUninterruptibly(wait);
+            verifyFile(table);
+          }
         });
+  }
+
+  /**
+   * Does as much of {@link #verify} as one of a checkpoint's files allows by itself, at once.
+   * Blocks.
+   */
+  public static void verifyFile(Path file) {
+    if (file.toString().endsWith(".sst")) {
+      TableCheck.verify(file);
+      Checksums.verifyTable(file);
+    }
   }
 
   Tuning tuning() {

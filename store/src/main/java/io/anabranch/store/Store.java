@@ -79,7 +79,12 @@ public interface Store extends StoreReader, AutoCloseable {
    * Opens a copy of another store's checkpoint, to take trees from, unless any block is damaged.
    * Blocks.
    */
-  Donor openDonor(Path folder);
+  default Donor openDonor(Path folder) {
+    return openDonor(folder, Set.of());
+  }
+
+  /** Does not read again the named files, which have passed {@link Storage#verifyFile}. */
+  Donor openDonor(Path folder, Set<String> verifiedFiles);
 
   /** Another store's checkpoint. */
   interface Donor extends AutoCloseable {

@@ -11,6 +11,7 @@ import io.anabranch.branching.support.Handlers;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
+import io.anabranch.net.files.FetchListener;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -157,10 +157,11 @@ public final class SeedCopier implements AutoCloseable {
   }
 
   /** Starts to copy a checkpoint that may become the seed, until it is cancelled. Any thread. */
-  public CompletableFuture<Void> tryOut(FeedRequests.Checkpoint checkpoint, LongConsumer progress) {
+  public CompletableFuture<Void> tryOut(
+      FeedRequests.Checkpoint checkpoint, FetchListener listener) {
     files.linger(checkpoint.manifest().id());
     return files.fetch(
-        checkpoint.holder(), checkpoint.manifest(), () -> Priority.AWAITED, progress);
+        checkpoint.holder(), checkpoint.manifest(), () -> Priority.AWAITED, listener);
   }
 
   /** Any thread. */

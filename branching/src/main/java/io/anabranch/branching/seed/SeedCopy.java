@@ -1,7 +1,6 @@
 package io.anabranch.branching.seed;
 
 import io.anabranch.base.Failpoints;
-import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.log.FeedRequests;
@@ -11,14 +10,19 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
+import io.anabranch.net.files.FetchListener;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +48,7 @@ final class SeedCopy {
   private final BooleanSupplier awaited;
   private final SeedSources sources;
   private final Progress progress;
+  private final Set<String> verified = ConcurrentHashMap.newKeySet();
   private volatile boolean staged;
   private volatile CompletableFuture<Void> woken = new CompletableFuture<>();
   private volatile CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
@@ -196,6 +201,8 @@ final class SeedCopy {
       scheduler.await(SeedCopier.discardStaged(host, store));
       scheduler.await(scheduler.offload(this::stage));
     } catch (StoreException e) {
+      verified.clear();
+      scheduler.await(files.delete(id()));
       if (StoreException.isDamage(e)) {
         spoil(source);
       }
@@ -208,7 +215,7 @@ final class SeedCopy {
   private void download(NodeId source) {
     progress.touch();
     CompletableFuture<Void> running =
-        files.fetch(source, seed.checkpoint().manifest(), this::priority, this::received);
+        files.fetch(source, seed.checkpoint().manifest(), this::priority, new Arrivals());
     fetch = running;
     while (!running.isDone()) {
       if (!isNeeded()) {
@@ -228,21 +235,33 @@ final class SeedCopy {
     return !adopted || onlyHope || awaited.getAsBoolean() ? Priority.AWAITED : Priority.BEHIND;
   }
 
-  private void received(long held) {
-    progress.touch();
-    if (progress.reach(held)) {
-      failure = null;
+  /**
+   * Checks each file as it arrives, so that the seed is not read a second time at the end. The
+   * copy's pace limits this work too.
+   */
+  private final class Arrivals implements FetchListener {
+    @Override
+    public void holds(long bytes) {
+      progress.touch();
+      if (progress.reach(bytes)) {
+        failure = null;
+      }
+    }
+
+    @Override
+    public void arrived(Path file) {
+      String name = file.getFileName().toString();
+      if (!verified.contains(name)) {
+        Storage.verifyFile(file);
+        verified.add(name);
+      }
+      progress.touch();
     }
   }
 
   private Done stage() {
     Failpoints.reach("seed.copied");
-    try {
-      Checkpoints.stage(store, files.folder(id()), seed.trees());
-    } catch (StoreException e) {
-      Folders.delete(files.folder(id()));
-      throw e;
-    }
+    Checkpoints.stage(store, files.folder(id()), verified, seed.trees());
     Failpoints.reach("seed.staged");
     return Done.DONE;
   }

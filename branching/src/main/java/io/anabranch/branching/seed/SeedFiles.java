@@ -8,6 +8,7 @@ import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
+import io.anabranch.net.files.FetchListener;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.ShardHost;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +73,18 @@ public final class SeedFiles implements AutoCloseable {
   }
 
   CompletableFuture<Void> fetch(
-      NodeId source, FileManifest manifest, Supplier<Priority> priority, LongConsumer progress) {
-    return transfer.fetch(List.of(source), manifest, folder(manifest.id()), priority, progress);
+      NodeId source, FileManifest manifest, Supplier<Priority> priority, FetchListener listener) {
+    return transfer.fetch(List.of(source), manifest, folder(manifest.id()), priority, listener);
+  }
+
+  /** Removes a copy that cannot be used, whole or not. */
+  CompletableFuture<Done> delete(String id) {
+    return host.scheduler()
+        .offload(() -> {
+          Folders.delete(folder(id));
+          Folders.delete(FileTransfer.partial(folder(id)));
+          return Done.DONE;
+        });
   }
 
   /** Removes what a crash left behind, but for the given seeds. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** File work on the folder of a checkpoint, on either side of a seed. */
@@ -24,7 +25,8 @@ public final class Checkpoints {
    * Takes trees from a checkpoint through hard links, so that the files which others are copying do
    * not change. Blocks.
    */
-  public static void stage(Store store, Path checkpoint, Map<TreeId, TreeId> trees) {
+  public static void stage(
+      Store store, Path checkpoint, Set<String> verifiedFiles, Map<TreeId, TreeId> trees) {
     Path links = links(checkpoint);
     Folders.delete(links);
     try {
@@ -32,7 +34,7 @@ public final class Checkpoints {
       for (Path file : Folders.list(checkpoint)) {
         Files.createLink(links.resolve(file.getFileName()), file);
       }
-      try (Store.Donor donor = store.openDonor(links)) {
+      try (Store.Donor donor = store.openDonor(links, verifiedFiles)) {
         donor.stage(trees);
       }
     } catch (IOException e) {

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Copies folders of files between the nodes of a group: checksummed, resumable and synced. */
@@ -102,21 +101,20 @@ public final class FileTransfer {
    * pieces.
    *
    * @param priority says for each piece who waits for the copy, to the budgets at both ends
-   * @param progress hears the bytes held so far
    */
   public CompletableFuture<Void> fetch(
       List<NodeId> sources,
       FileManifest manifest,
       Path folder,
       Supplier<Priority> priority,
-      LongConsumer progress) {
+      FetchListener listener) {
     return new FolderFetch(
             new ChunkSource(transport, scheduler, group, sources),
             scheduler,
             manifest,
             folder,
             priority,
-            progress)
+            listener)
         .start();
   }
 

@@ -23,7 +23,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -32,7 +31,7 @@ import java.util.stream.IntStream;
  * resumed copy trusts the whole files and checks the others against the source, piece by piece.
  */
 final class FolderFetch {
-  /** While one file waits for the disk, the other uses the network. */
+  /** While one file waits for the disk or is checked, the other uses the network. */
   private static final int PARALLEL_FILES = 2;
 
   private static final int PIECES_IN_FLIGHT = 4;
@@ -49,7 +48,7 @@ final class FolderFetch {
   private final Path pieces;
   private final Path whole;
   private final Supplier<Priority> priority;
-  private final LongConsumer progress;
+  private final FetchListener listener;
   private final Queue<FileManifest.Entry> remaining;
   private final AtomicLong bytesHeld = new AtomicLong();
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -60,13 +59,13 @@ final class FolderFetch {
       FileManifest manifest,
       Path folder,
       Supplier<Priority> priority,
-      LongConsumer progress) {
+      FetchListener listener) {
     this.priority = priority;
     this.source = source;
     this.scheduler = scheduler;
     this.manifest = manifest;
     this.folder = folder;
-    this.progress = progress;
+    this.listener = listener;
     partial = FileTransfer.partial(folder);
     pieces = partial.resolve("pieces");
     whole = partial.resolve("whole");
@@ -125,6 +124,11 @@ final class FolderFetch {
     try {
       for (var file = remaining.poll(); file != null; file = remaining.poll()) {
         copy(file);
+        Path arrived = whole.resolve(file.name());
+        onDisk(() -> {
+          listener.arrived(arrived);
+          return Done.DONE;
+        });
       }
       return Done.DONE;
     } catch (IOException e) {
@@ -137,7 +141,7 @@ final class FolderFetch {
   private void copy(FileManifest.Entry file) throws IOException {
     Path target = whole.resolve(file.name());
     if (Files.exists(target)) {
-      progress.accept(bytesHeld.addAndGet(file.bytes()));
+      listener.holds(bytesHeld.addAndGet(file.bytes()));
       return;
     }
     requireWanted();
@@ -183,7 +187,7 @@ final class FolderFetch {
       if (piece.hasRemaining()) {
         onDisk(() -> write(channel, next.read().offset(), piece));
       }
-      progress.accept(bytesHeld.addAndGet(next.read().length()));
+      listener.holds(bytesHeld.addAndGet(next.read().length()));
       scheduler.await(scheduler.budget().admit(priority.get(), Cost.COPY, next.read().length()));
     }
   }

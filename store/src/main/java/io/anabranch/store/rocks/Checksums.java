@@ -25,18 +25,15 @@ public final class Checksums {
   /**
    * Leaves the folder as it is. Blocks.
    *
-   * @param moreChecks looks at each table before RocksDB does
+   * @param tableCheck looks at the blocks of each table
    */
-  public static void verify(Path checkpoint, Consumer<Path> moreChecks) {
+  public static void verify(Path checkpoint, Consumer<Path> tableCheck) {
     Families.requireManifest(checkpoint);
     List<Path> tables =
         Failures.call(() -> Folders.list(checkpoint)).stream()
             .filter(file -> file.toString().endsWith(".sst"))
             .toList();
-    for (Path table : tables) {
-      moreChecks.accept(table);
-      verifyTable(table);
-    }
+    tables.forEach(tableCheck);
     String path = checkpoint.toString();
     Failures.run(() -> {
       List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -62,7 +59,8 @@ public final class Checksums {
     });
   }
 
-  private static void verifyTable(Path table) {
+  /** Has RocksDB check the blocks of one table. Blocks. */
+  public static void verifyTable(Path table) {
     Failures.run(() -> {
       try (var options = new Options();
           var reader = new SstFileReader(options)) {
