@@ -193,7 +193,7 @@ public final class SeedCopier implements AutoCloseable {
   /** Returns whether a peer has rows that only a snapshot can bring here. Any thread. */
   public boolean wantsSnapshot() {
     SeedCopy present = copy;
-    return (present != null && present.step() instanceof SeedSources.TakeSnapshot)
+    return (present != null && present.wantsSnapshot())
         || (lost && (securedWithoutIt || host.scheduler().nanos() - offeredUntilNanos < 0));
   }
 

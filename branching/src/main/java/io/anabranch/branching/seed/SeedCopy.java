@@ -58,6 +58,7 @@ final class SeedCopy {
   private volatile boolean adopted;
   private volatile boolean stopped;
   private volatile boolean onlyHope;
+  private volatile boolean wantsSnapshot;
   private boolean lenderSpoiled;
 
   SeedCopy(
@@ -109,6 +110,10 @@ final class SeedCopy {
   /** Returns whether the shard stands still for this copy, since no peer that answers has rows. */
   boolean isOnlyHope() {
     return onlyHope;
+  }
+
+  boolean wantsSnapshot() {
+    return wantsSnapshot && !staged && !(step instanceof SeedSources.GoWithout);
   }
 
   void setLeading(boolean now) {
@@ -175,6 +180,8 @@ final class SeedCopy {
     onlyHope = answers.values().stream().noneMatch(SeedRequests.Answer::hasRows);
     SeedSources.Step next = sources.next(answers);
     step = next;
+    // Tries at a source that stays silent must not call off a snapshot that is on its way.
+    wantsSnapshot = next instanceof SeedSources.TakeSnapshot || (wantsSnapshot && !onlyHope);
     switch (next) {
       case SeedSources.Copy(NodeId source) -> {
         Failpoints.reach("seed.filling");
@@ -245,6 +252,7 @@ final class SeedCopy {
       progress.touch();
       if (progress.reach(bytes)) {
         failure = null;
+        wantsSnapshot = false;
       }
     }
 
