@@ -1,6 +1,5 @@
 package io.anabranch.shard;
 
-import io.anabranch.store.TreeId;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeKind;
@@ -17,6 +16,7 @@ import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
 import io.anabranch.store.Storage;
+import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,8 +130,7 @@ public final class ShardServer implements AutoCloseable {
             PeerRequests.ReadProgress.class,
             peers,
             (_, request) ->
-                CompletableFuture.supplyAsync(
-                    () -> progressOf(request.trees()), loop)));
+                CompletableFuture.supplyAsync(() -> progressOf(request.trees()), loop)));
     registrations.add(
         transport.serve(
             group,
@@ -162,7 +161,9 @@ public final class ShardServer implements AutoCloseable {
             (_, times) -> replica.scheduler().budget().wrote(times.nanos(), times.undisturbed())));
   }
 
-  /** The leader asks while a switch waits, so the entry that starts it should not wait for a tick. */
+  /**
+   * The leader asks while a switch waits, so the entry that starts it should not wait for a tick.
+   */
   private TreeProgress progressOf(List<TreeId> trees) {
     replica.raft().applyNow();
     return TreeProgress.of(replica.store(), trees);

@@ -74,7 +74,6 @@ public final class Feeder {
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException problem;
-  private volatile long copyingGeneration = -1;
   private @Nullable Trial trial;
   private boolean offTheLog;
   private long seedWellAtNanos;
@@ -194,14 +193,13 @@ public final class Feeder {
 
   /** Keeps a trial going beside the seed under way, and returns its winner once. */
   private Optional<FeedRequests.Checkpoint> fasterLender(MirrorState.@Nullable Seed seed) {
-    copyingGeneration = seed == null ? -1 : seed.generation();
     Trial last = trial;
     if (last != null && !last.winner().isDone()) {
       return Optional.empty();
     }
     Optional<FeedRequests.Checkpoint> winner =
         last == null ? Optional.empty() : last.winner().resultNow();
-    if (last != null && last.generation() == copyingGeneration) {
+    if (last != null && seed != null && last.generation() == seed.generation()) {
       trial = winner.isPresent() ? null : last;
       return winner;
     }
@@ -212,11 +210,7 @@ public final class Feeder {
             : new Trial(
                 seed.generation(),
                 host.scheduler()
-                    .spawn(
-                        "lender-trial",
-                        () ->
-                            lenders.watch(
-                                seed, () -> !stopped && copyingGeneration == seed.generation()))
+                    .spawn("lender-trial", () -> lenders.watch(seed, () -> !stopped))
                     .exceptionally(_ -> Optional.empty()));
     return Optional.empty();
   }

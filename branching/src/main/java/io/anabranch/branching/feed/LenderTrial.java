@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,7 @@ final class LenderTrial {
   private final Scheduler scheduler;
   private final ProductionLink production;
   private final SeedCopier copier;
+  private FeedRequests.@Nullable Checkpoint lastWinner;
   private double speedOfLastWinner = Double.POSITIVE_INFINITY;
 
   LenderTrial(Scheduler scheduler, ProductionLink production, SeedCopier copier) {
@@ -43,30 +45,34 @@ final class LenderTrial {
     this.copier = copier;
   }
 
-  /** Watches a copy for as long as it is wanted, and returns a checkpoint that would beat it. */
-  Optional<FeedRequests.Checkpoint> watch(MirrorState.Seed seed, BooleanSupplier wanted) {
+  /** Watches a copy while this replica leads, and returns a checkpoint that would beat it. */
+  Optional<FeedRequests.Checkpoint> watch(MirrorState.Seed seed, BooleanSupplier leading) {
     long total = seed.checkpoint().manifest().totalBytes();
+    if (!seed.checkpoint().equals(lastWinner)) {
+      speedOfLastWinner = Double.POSITIVE_INFINITY;
+    }
+    BooleanSupplier copying = () -> leading.getAsBoolean() && copier.isCopying(seed.generation());
     scheduler.sleep(RUN_UP);
     int idleWindows = 0;
-    while (wanted.getAsBoolean() && copier.bytesCopied() < total) {
+    while (copying.getAsBoolean() && copier.bytesCopied() < total) {
       Speedometer alone = new Speedometer(copier.bytesCopied());
       scheduler.sleep(WINDOW);
       double speed = alone.read(copier.bytesCopied());
       idleWindows = speed > 0 ? 0 : idleWindows + 1;
       boolean due = speed < speedOfLastWinner / 2 || idleWindows > MOST_IDLE_WINDOWS;
       if (due
-          && wanted.getAsBoolean()
+          && copying.getAsBoolean()
           && total - copier.bytesCopied() > LEAST_SECONDS_LEFT * speed) {
         idleWindows = 0;
         speedOfLastWinner = speed;
         Optional<FeedRequests.Checkpoint> rival = production.leaseRival(seed.checkpoint().holder());
         if (rival.isPresent() && wins(rival.get(), total, speed)) {
+          lastWinner = rival.get();
           return rival;
         }
         rival.ifPresent(production::release);
       }
     }
-    speedOfLastWinner = Double.POSITIVE_INFINITY;
     return Optional.empty();
   }
 

@@ -264,8 +264,10 @@ public final class SeedCopier implements AutoCloseable {
     return CompletableFuture.completedFuture(new Answer(holding, bytesCopied()));
   }
 
-  private boolean isCopying(long generation) {
-    return copy != null && copy.seed.generation() == generation;
+  /** Returns whether that seed is the one under way. Any thread. */
+  public boolean isCopying(long generation) {
+    SeedCopy present = copy;
+    return present != null && present.seed.generation() == generation;
   }
 
   /** Returns what this replica has of a seed that the log adopts, here or further on. */

@@ -195,7 +195,10 @@ final class SeedCopy {
       case SeedSources.AwaitTurn _ -> scheduler.sleep(POLL);
       case SeedSources.TakeSnapshot _, SeedSources.AwaitPeers _ -> scheduler.sleep(RETRY);
       case SeedSources.GoWithout _ -> {
-        LOG.warn("Shard {} goes on without the rows of a seed that no replica has", host.shard());
+        LOG.info(
+            "Shard {} goes on without the rows of a seed that is {}",
+            host.shard(),
+            SeedSources.isDeleted(answers) ? "deleted" : "lost");
         Failpoints.reach("seed.given-up");
         host.loop().execute(host::retryApply);
       }
@@ -234,8 +237,22 @@ final class SeedCopy {
       CompletableFuture<Void> timer = scheduler.after(RETRY);
       scheduler.await(CompletableFuture.anyOf(running.exceptionally(_ -> null), timer));
       timer.cancel(false);
+      if (adopted && !running.isDone()) {
+        cancelIfDeleted(running);
+      }
     }
     scheduler.await(running);
+  }
+
+  /** A stalled replica does not see the later command that deletes the mirror, but its peers do. */
+  private void cancelIfDeleted(CompletableFuture<Void> running) {
+    peers
+        .ask(new SeedRequests.Seek(seed.generation()))
+        .thenAccept(answers -> {
+          if (SeedSources.isDeleted(answers)) {
+            running.cancel(false);
+          }
+        });
   }
 
   private Priority priority() {

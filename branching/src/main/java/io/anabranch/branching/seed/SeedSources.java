@@ -60,7 +60,7 @@ final class SeedSources {
   }
 
   Step next(Map<NodeId, Answer> answers) {
-    if (answers.values().stream().anyMatch(answer -> answer.holding() == Holding.DELETED)) {
+    if (isDeleted(answers)) {
       return new GoWithout();
     }
     if (before.stream().anyMatch(peer -> isCopying(peer, answers))) {
@@ -82,6 +82,10 @@ final class SeedSources {
     }
     List<NodeId> silent = peers.stream().filter(peer -> !answers.containsKey(peer)).toList();
     return silent.isEmpty() ? new GoWithout() : new AwaitPeers(silent);
+  }
+
+  static boolean isDeleted(Map<NodeId, Answer> answers) {
+    return answers.values().stream().anyMatch(answer -> answer.holding() == Holding.DELETED);
   }
 
   private boolean isUsable(NodeId source) {
