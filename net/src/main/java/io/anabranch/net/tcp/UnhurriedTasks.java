@@ -25,7 +25,8 @@ final class UnhurriedTasks implements Executor {
   @Override
   public synchronized void execute(Runnable task) {
     if (!gathering) {
-      thread.schedule(this::release, GATHERING_MILLIS, TimeUnit.MILLISECONDS);
+      // The timer takes the lock, since on a busy machine it can fire before the next line runs.
+      thread.schedule(this::passOn, GATHERING_MILLIS, TimeUnit.MILLISECONDS);
       gathering = true;
     }
     tasks.add(task);
