@@ -1,5 +1,7 @@
 package io.anabranch.system.shard;
 
+import io.anabranch.protocol.sql.Begun;
+import io.anabranch.protocol.client.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.SqlState;
@@ -111,12 +113,14 @@ class ReadPointTest extends ShardsTest {
    * A replica that was behind would make the versions anew from its log, so none is left behind.
    */
   private void restart(int shard) {
+    // A replica that had not applied the fence would take the snapshot anew after its restart.
+    long newest;
+    try (Result read = session.execute(t.scan(shard).plan(), t.scan(shard).shards())) {
+      newest = ((Begun.ByQuery) read.foundOn(shard)).logIndex();
+    }
     shards.until(() ->
         shards.replicas(shard).stream()
-                .map(replica -> shards.status(replica).appliedIndex())
-                .distinct()
-                .count()
-            == 1);
+            .allMatch(replica -> shards.status(replica).appliedIndex() >= newest));
     shards.replicas(shard).forEach(shards::stop);
     shards.replicas(shard).forEach(shards::start);
   }
