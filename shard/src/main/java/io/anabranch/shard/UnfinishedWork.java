@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the builds and copies that clients wait for and that this replica lacks, so that the lead
@@ -35,6 +36,7 @@ final class UnfinishedWork {
   private long counts;
   private double doneBefore;
   private boolean farFromDone;
+  private @Nullable Long firstStalledAt;
 
   UnfinishedWork(Replica replica) {
     this.replica = replica;
@@ -69,19 +71,26 @@ final class UnfinishedWork {
       doneBefore = done;
     }
     count = replica.leader() == null || farFromDone ? pieces : 0;
+    if (replica.stalled() && firstStalledAt == null) {
+      firstStalledAt = replica.store().appliedIndex();
+    } else if (!replica.stalled() && replica.raft().status().caughtUp()) {
+      firstStalledAt = null;
+    }
     replica.store().prioritizeBuilds(isAwaited() ? Priority.AWAITED : Priority.BEHIND);
-    if (pieces > 0 || replica.stalled()) {
+    if (pieces > 0 || firstStalledAt != null) {
       changed();
     }
   }
 
   /**
    * A replica that has stalled was not needed for the quorum. But if it is elected, no other could
-   * serve, or it would have handed over.
+   * serve, or it would have handed over. And one that stalls again before it has caught up has
+   * builds queued, which at a low priority it might never work off.
    */
   private boolean isAwaited() {
     return replica.leader() != null
         || replica.raft().status().role() == RaftStatus.Role.LEADER
+        || (firstStalledAt != null && replica.store().appliedIndex() > firstStalledAt)
         || (replica.role().switchQuorum() == BuildQuorum.MAJORITY && !replica.stalled());
   }
 

@@ -1,13 +1,13 @@
 package io.anabranch.system.shard;
 
-import io.anabranch.protocol.sql.Begun;
-import io.anabranch.protocol.client.Result;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import java.util.List;
