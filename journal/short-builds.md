@@ -57,7 +57,7 @@ Waiting for a flush counts as work, and so does any byte through the limiter. Ot
 On 8 cores with room to spare nothing changed: three alternating merges of 10 million rows ran at 1.81, 1.91 and 2.28 million rows/s before, and 2.19, 1.93 and 2.05 after.
 
 On separate machines, writes over 300 ms went from 13 to one, of 316 ms. That is one run each, on different hosts. Clean restarts did not gain: 17 of 29 in
-[the fault runs](../docs/guarantees.md#results) held a write for over 100 ms, against 13 before. Builds now last longer, so more restarts may meet one. We have not
+[the fault runs](earlier-fault-runs.md#709-faults) held a write for over 100 ms, against 13 before. Builds now last longer, so more restarts may meet one. We have not
 told that apart from the hosts.
 
 ## What it does not mend

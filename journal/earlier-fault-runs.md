@@ -1,0 +1,88 @@
+# Earlier fault runs
+
+[The guarantees](../docs/guarantees.md#results) give the newest run. These came before it, on other code.
+
+## While the phases stopped waiting for every replica
+
+The commits are of the product. Runs on a shared machine judge no times.
+
+| Product | Lane | Faults | Rules broken |
+| --- | --- | --- | --- |
+| `2aa715c`, `25a6aa4` | `plain`, `tls`, `large` | 114 | None |
+| `2aa715c` | `bulk`, shared machine | 33 | A `COPY` failed with `40001` when a merge narrowed a key column. The docs did not say so then. |
+| `2aa715c` | `bulk` | 55 | 13 of 41,007 writes over 300 ms, up to 451. A clean restart held one for 288 ms. |
+| `1f9f7de` | `uneven`, handovers, shared machine | 13 | None |
+| `be7dcc9` | `uneven`, swaps without a replica | 20 | 3 of 52,498 writes over 300 ms, up to 533 |
+| `be7dcc9` | `bulk` | 32 | 11 of 32,160 over 300 ms, up to 581. Then the lane broke down, by its own mistake. |
+| `be7dcc9`, `b7c9b43`, `983dbdc` | `plain`, shared machine | 60 | None |
+| `f94724a` | `uneven`, branch builds and slow leaders | 16 | None |
+| `b7c9b43` | `bulk` | 27 | 14 of 23,748 over 300 ms, up to 522 |
+| `983dbdc` | `uneven`, seeds | 15 | 40 statements on a branch got `57P03` early. Those looked at came while a lost seed was taken again. |
+
+In the `bulk` run of 55 faults, all 13 slow writes overlapped a large commit on another table, which took about 1 s. Small writes had a median
+of 25 ms and a p99 of 185 ms during one, and 11 and 72 ms otherwise. The machine's load was about 30 on 8 cores, so this does not tell staging
+from a lack of cores.
+
+The three writes of up to 533 ms waited for the hottest row behind a queue of transfers, as six builders started on 8 cores.
+
+The `bulk` lane was wrong three times. It filled a new table by `INSERT ... SELECT`, which its transaction may not do, and no rule looked at the
+error. It waited for ever on a branch that a rewrite had held; it now rebases, and accepts the refusal only if such a merge met the branch. And
+it narrowed a key column under its `COPY`; it now converts a plain column, and still allows no error.
+
+## 709 faults
+
+On `b9e681f`, under 709 faults, no run lost a write, gave a wrong row or a forbidden error, or had a node that did not come back. **One write
+missed the limit of 300 ms, and 17 of 29 clean restarts missed that of 100 ms.**
+
+| Run | Faults | Acknowledged writes | Merges | Rules broken |
+| --- | --- | --- | --- | --- |
+| `plain` lanes | 400 | 1,051,851 | 266 | None |
+| `tls` lane | 100 | 313,239 | 45 | None |
+| `large` lane | 100 | 878,034 | 78 | **`RESTART_IS_BRIEF`** |
+| `peak` lane | 100 | 2,123,078 | 56 | **`RESTART_IS_BRIEF`** |
+| Separate machines | 9 | 1,515,971 | 19 | **`NO_WRITE_BLOCKED`**, **`RESTART_IS_BRIEF`** |
+
+Each was run once, to its final read. The run on separate machines does not look for leftovers.
+
+| Longest statement of a write | With no fault in production | Loss of a production leader | Clean restart of a production replica | Longest block that a merge reported |
+| --- | --- | --- | --- | --- |
+| Goal | 300 ms | 1 s | 100 ms | 300 ms |
+| `plain` and `tls` | 171 ms, of 953,069 | 344 to 466 ms, 10 times | 34 to 68 ms, 4 times | 29 ms |
+| `large` | 245 ms, of 740,503 | 331 to 520 ms, 16 times | 79 ms; **112 to 135 ms**, 4 times | 17 ms |
+| `peak` | 185 ms, of 819,731 | 357 to 644 ms, 33 times | 66 to 96 ms, 7 times; **103 to 299 ms**, 10 times | 31 ms |
+| Separate machines | **316 ms**; 1 over, of 1,284,993 | 465 to 650 ms, 3 times | **154, 198 and 312 ms** | 48 ms |
+
+The histories, the logs and `/proc/stat`, read once a second, show what went with each miss. They do not prove a cause.
+
+| Miss | Where | What happened |
+| --- | --- | --- |
+| **316 ms** | Separate machines | A transfer waited behind two others for the hottest row, while a merge built on every shard. The busiest production machine used 3 of its 4 cores, and the host took 0.8 of another's. |
+| **154, 198 and 312 ms** | Separate machines | 59 writes took 100 ms or more, 40 of them on the two hottest rows. Even with no fault the p99 was 51 ms. The longest came during a merge's build, while the host took 1.4 of the gateways' 8 cores. |
+| **103 to 299 ms** | `peak` | 110 writes took 100 ms or more, 72 of them on the two hottest rows. 10 to 12 of the 16 cores were busy. The host took 1 to 1.9 during six of these restarts, and at most 0.3 during the other four. The longest was one of those four, and came during a build. |
+| **112 to 135 ms** | `large` | 13 writes, 10 of them on the two hottest rows. These restarts are aimed inside a build or a seed. 6 to 7 of the 8 cores were busy, and the host took at most 0.4. |
+
+All runs used seed 1 and virtual machines with EPYC cores. The long suite shared one machine of 32 cores, up to four lanes at a time, with its disk
+images in memory. It played `large` in two parts and one `plain` lane in three, and took 71 minutes.
+
+| Run | Machines | Median write with no fault | Cores that the host took, on average and in the worst second |
+| --- | --- | --- | --- |
+| `plain`, `tls`, `large` | 8 cores each | 5 to 7 ms | Up to 0.2 and 2.0 |
+| `peak` | 16 cores, at 839 writes/s a shard | 7 ms | 0.6 and 3.1 |
+| Separate machines | Three of 4 cores for production, three of 2 for the branch cluster and the catalog, and one of 8 for the gateways and the checker | 16 ms | Up to 0.3 and 2.0 |
+
+The separate machines held 4 shards at 782 writes/s each for 8 minutes. The faults were three clean restarts, two partitions, an emptied disk, and
+power loss that drops unsynced writes: on a production leader, on all of production, and on the branch cluster with the catalog. Each counted until
+2 s after every node was up.
+
+**The times depend on the host.** On quiet hosts, `7117006` missed no limit on time, and its median write in `peak` was 1 ms. Played later, in `peak`
+with only clean restarts, its median was 3.7 ms. `b9e681f` has not been run on hosts that quiet.
+
+Some faults cost more than losing a leader does, and have no limit:
+
+| Fault | Longest write |
+| --- | --- |
+| Power loss on all of production | 14.4 s on separate machines, whose nodes were started after 4 s; 7.2 s in the long suite |
+| Old or empty disk, with the other holder cut off for 12 s | 14.1 s |
+| Clean restart of everything at once | 11.2 s |
+| Overload with 4 MB rows | 7.1 s |
+| The only gateway paused or cut off, for up to 6 s | 6.8 s |
