@@ -45,11 +45,12 @@ Entries that the released version logged can still be 256 MB, and a mirror may h
 The results are in [the docs](../docs/performance.md#bulk-statements). In a profile of the first version, 40% of the loop's time in a `COPY` of scattered keys went to
 asking the scratch for rows that it lacked, three times each. Remembering those misses until the next piece left one. Local runs were too noisy to give that change's own gain.
 
-A staged row costs about 33 µs from end to end. A row of a small commit cost about 6 in [earlier loads](bulk-loads.md), which were in key order and had several
+A staged row cost about 33 µs from end to end. A row of a small commit cost about 6 in [earlier loads](bulk-loads.md), which were in key order and had several
 connections. It is written twice, with its index entries, and one connection's pieces do not overlap their Raft rounds. Turning a sorted scratch into
 files and ingesting them would remove most of the drain, and is not tried.
 
-Other writes still passed 100 ms in four of nine runs, once by far (416 ms), and the cause was not traced. A statement's first piece is eight times the
+In the first measurement, other writes passed 100 ms in four of nine runs, once by far (416 ms), and the cause was not traced. The docs' later runs had
+[one budget](one-budget.md) and another machine, and which of the two halved their times is not known. A statement's first piece is eight times the
 size of the others, and RocksDB may stall a write when flushes fall behind; either could be it.
 
 ### A unit that cost ten

@@ -8,7 +8,7 @@ A merge at 48 shards held 2,970 writes for over 300 ms, mostly while hosts took 
 down to the hosts, since a quiet machine never showed it. But promise 2 has to hold on rented machines.
 
 It repeats on one machine, once something takes processor time away from outside. With a quota of 1.3 cores on each pair of two replicas, a
-merge held writes for up to 762 ms. The setup is in [performance](../docs/performance.md#under-a-processor-quota). A quota stops every thread for the
+merge held writes for up to 762 ms. The setup is in [performance](stalls-under-a-quota.md#what-the-rule-gained). A quota stops every thread for the
 rest of its 100 ms, so a builder at nice 10 spends the time that writes need later. We had also given builders a floor of 35% of their
 time, so that noise could not stop a merge. Two replicas with two threads each then claim 1.4 cores.
 
@@ -44,3 +44,19 @@ Under the quota a merge takes 30 to 80% longer. These are three alternating runs
 
 So two cores lose about a tenth, probably to the slower flush. On a host that stalls all the time for reasons of its own, a merge under
 writes may take 3.5 times as long as the old floor allowed, and gain nothing. We have not run 48 shards again.
+
+## What the rule gained
+
+[One budget](one-budget.md) has since replaced it, and has met a quota only in a model. These runs used `scripts/scale` on one machine, with
+2 shards, 12 million rows in memory, and 1,500 writes/s of which 5% were transactions. Each pair of cores held two production replicas, in a cgroup with
+a quota of 1.3 cores that the JVM did not know of. The two commits ran side by side.
+
+| | `55ce4fb`, which does not slow down | `60d2cb5` |
+| --- | --- | --- |
+| slowest write in the merge, ms | **627**, **426**, 210 | 112, 179, 169 |
+| write p99 in the merge, ms | 328, 223, 64 | 38, 41, 42 |
+| merge, s | 40, 36, 32 | 57, 47, 58 |
+| slowest write in the first branch, ms | **385**, 184, 57 | 68, 67, 51 |
+| first branch, s | 6.1, 5.5, 5.4 | 8.6, 7.3, 5.2 |
+| with no quota: slowest write in the merge, and its time | 70 ms, 21 s | 124 ms, 18 s |
+| with a real-time process taking a quarter of each core instead | **352 ms**, 43 s | 196 ms, 39 s |
