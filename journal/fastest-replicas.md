@@ -52,7 +52,7 @@ That wait was also what let the third replica's tables be compared. Three ways t
 ## The rise after the swap
 
 Each thread's processor time, sampled every second, put it on RocksDB's compaction threads: 0.2 to 0.9 cores on every replica, for 3 to 30 s. Deoptimisation and the block
-cache were wrong guesses: a follower that stayed one made at most three methods a second not entrant.
+cache were wrong guesses: a follower that stayed one made at most four methods a second not entrant.
 
 The new files belonged to the change log, and matched its old ones in size, one for one. When a snapshot is released, RocksDB rewrites each file of the last level whose sequence numbers are not
 zero. A follower takes no snapshot until it builds, so every merge rewrote all of the log that had gathered. The log's family now delays that for good, and its files stay as they were flushed.
@@ -67,5 +67,5 @@ just before the table was deleted, and have not mended it.
 
 ## What is left
 
-A follower builds these rows in 10 to 12 s, and the merge now takes about as long as that. The write p99 is not within 1.25 times idle while the leader builds, nor for some
-seconds after a handover.
+A follower builds these rows in 10 to 12 s, and the merge now takes about as long as that. With the node's budget, one run on unslowed machines merged in 11.9 s at 0.97 times the idle p99,
+and had 1.10 times after the swap. Its swap had a p99 of 131 ms, which was not traced. In a last run with the leader slowed, the lead moved only for the build and not for the slowness, and the run has no result.

@@ -72,3 +72,8 @@ The same update with no merge held others for 19 to 30 ms. Only a shadow's index
 - We first meant to fail a staged transaction at a swap. A `COPY` is a lone statement to its user, so it is translated instead: its old pieces stay as locks while
   their rows are made again, in key order.
 - A simulated store never compacts, and a seed with many large commits ran for minutes. The simulation now stops at twelve.
+
+## What it cost the cycle
+
+Staging and stamps together, before any work on the cycle, were timed against `9659cb2` in three alternating runs on 32 cores, with 4 shards and 5 million rows. The cycle took 8.2, 8.2 and 8.7 s against
+11.4, 9.4 and 11.6, and the merge's write p99 was 13.1, 12.2 and 15.0 ms against 12.2, 12.5 and 26.9. The host held up two of the release's runs and one of ours, so that shows no loss, and no gain.
