@@ -56,3 +56,9 @@ Syncing less often, or feeding the second follower in batches, would save more, 
   election took 5-10. A class-loading log showed the successor meeting about 700 classes and lambdas for the first time, and a
   30 ms silence where it had to open a connection. Raft now keeps to one connection, and a shard node rehearses: at start it runs a
   throwaway shard through a few statements and a handover.
+
+## A deleted segment that came back
+
+One simulated seed in 10,000 found this, once an unrelated change had shifted its schedule. A deposed leader's unfinished entries filled a segment of their own, which the next
+leader's log superseded. Its deletion was not synced. The fresh segment was then damaged and the power failed, so recovery took the old one for the log. The replica noticed the conflict and
+asked for a snapshot, so nothing was lost, but it logged that its group had diverged. Superseded segments are now deleted durably before anything is appended.

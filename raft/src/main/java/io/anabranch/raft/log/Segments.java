@@ -117,15 +117,34 @@ final class Segments implements java.io.Closeable {
       }
     }
     Segment fresh = create(previous);
+    var superseded = new ArrayList<Segment>();
     while (!chain.isEmpty()
         && (chain.getLast().previous().index() >= previous.index()
             || !chain.getLast().terms().contains(previous))) {
-      discard(chain.removeLast());
+      superseded.add(chain.removeLast());
     }
     if (!chain.isEmpty()) {
       chain.getLast().terms().truncateAfter(previous.index());
     }
     chain.add(fresh);
+    deleteDurably(superseded);
+  }
+
+  /**
+   * A superseded segment that a power loss brought back would pass for the log if the fresh one
+   * were damaged. Its name goes while it is still open, so that its blocks are freed off the loop.
+   */
+  private void deleteDurably(List<Segment> superseded) throws IOException {
+    try {
+      for (Segment segment : superseded) {
+        disk.delete(segment.name);
+      }
+      if (!superseded.isEmpty()) {
+        disk.syncFolder();
+      }
+    } finally {
+      superseded.forEach(this::discard);
+    }
   }
 
   private Segment create(Position previous) throws IOException {
