@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,34 @@ class SegmentsTest {
     Terms terms = segments.terms();
     close(segments);
     return terms;
+  }
+
+  @Test
+  void aSupersededSegmentIsGoneDurablyBeforeTheLogGoesOn() throws IOException {
+    var real = new FolderDisk(folder);
+    var durable = new ArrayList<String>();
+    Disk watched =
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("syncFolder")) {
+                durable.clear();
+                durable.addAll(real.list());
+              }
+              return method.invoke(real, arguments);
+            });
+    var segments = new Segments(watched, scheduler, 4096, 0, true);
+    while (segments.extents().size() < 3) {
+      assertThat(
+              segments.append(
+                  List.of(new Entry(1, Entry.Kind.COMMAND, Bytes.utf8("x".repeat(1000))))))
+          .isOne();
+    }
+
+    segments.startAfter(new Position(1, 1));
+
+    assertThat(durable).filteredOn(name -> name.endsWith(".segment")).hasSize(2);
+    close(segments);
   }
 
   @Test
