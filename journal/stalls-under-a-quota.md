@@ -8,7 +8,7 @@ A merge at 48 shards held 2,970 writes for over 300 ms, mostly while hosts took 
 down to the hosts, since a quiet machine never showed it. But promise 2 has to hold on rented machines.
 
 It repeats on one machine, once something takes processor time away from outside. With a quota of 1.3 cores on each pair of two replicas, a
-merge held writes for up to 762 ms. The setup is in [performance](stalls-under-a-quota.md#what-the-rule-gained). A quota stops every thread for the
+merge held writes for up to 762 ms. The setup is [below](#what-the-rule-gained). A quota stops every thread for the
 rest of its 100 ms, so a builder at nice 10 spends the time that writes need later. We had also given builders a floor of 35% of their
 time, so that noise could not stop a merge. Two replicas with two threads each then claim 1.4 cores.
 
