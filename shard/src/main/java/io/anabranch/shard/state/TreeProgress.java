@@ -19,6 +19,11 @@ public record TreeProgress(
   /** Reading back takes about this share of a build's processor time (journal/builder.md). */
   private static final double READ_BACK_SHARE = 1.0 / 6;
 
+  /** Returns this progress with the size that another replica has found. */
+  public TreeProgress sizedLike(TreeProgress other) {
+    return new TreeProgress(ready, copying, rowsCopied, other.rowsTotal, bytes, done);
+  }
+
   public static TreeProgress of(Store store, Collection<TreeId> trees) {
     long copied = 0;
     long verified = 0;

@@ -58,8 +58,8 @@ final class PeerProgress {
             .thenComparingDouble(report -> -report.progress().done()));
     Report last = reports.get(survey.size(quorum) - 1);
     return new Outlook(
-        // A replica that has yet to hear of the trees does not know their size.
-        last.progress().rowsTotal() == 0 ? own : last.progress(),
+        // A replica that has yet to start on the trees does not know their size.
+        last.progress().rowsTotal() == 0 ? last.progress().sizedLike(own) : last.progress(),
         new Wait(last.progress().done(), describe(last, own)));
   }
 
