@@ -144,6 +144,22 @@ class ValuesSurviveTest {
   }
 
   @Test
+  void aRandomFillDiffersInRowsThatShareAKeyWhichBothSidesGaveUp() throws SQLException {
+    String rekey = "ALTER TABLE @ DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, code)";
+    begin(
+        "CREATE TABLE @ (id int, k int, code int NOT NULL, PRIMARY KEY (id, k))",
+        "INSERT INTO @ VALUES (1, 1, 10)");
+    run(name, "ALTER TABLE @ ADD u uuid DEFAULT gen_random_uuid()", rekey);
+    cluster.ok("branch", "create", other);
+    run(other, rekey);
+    cluster.merge(other);
+    run(PRODUCTION, "INSERT INTO @ VALUES (1, 1, 20)");
+
+    cluster.merge(name);
+    assertThat(read(PRODUCTION, "SELECT count(*), count(DISTINCT u) FROM @")).containsExactly("2|2");
+  }
+
+  @Test
   void aBackfillFollowsProductionUntilTheSwap() throws SQLException {
     begin("CREATE TABLE @ (id int PRIMARY KEY, v int)", "INSERT INTO @ VALUES (1, 1)");
     run(name, "ALTER TABLE @ ADD twice int NOT NULL DEFAULT -1 USING v * 2");
