@@ -58,9 +58,24 @@ With 16M rows (1.06 GB) and no load, a first branch took 11.0, 16.0 and 16.8 s. 
 10.0, 46.0 and 13.3 s. The 46 s was a bug: a trial that outlived its seed left its speed behind, so the next seed made none. The
 mended code was not timed. Nor was checking each file as it arrives, apart from the other changes. The processor time for a byte is as it was.
 
-## What is left
+## Later seeds need a majority
 
-- If every copy is lost, and a merge changes a primary key before the new seed, the rows that a branch replaced in that table
-  cannot be matched to their new keys. The branch refuses to answer until it is reset, which discards its own writes. Own writes would have to log the
-  rows that they hide.
-- While a shard seeds again, statements fail with `57P03` at once instead of being retried.
+At first every seed was adopted with one copy, and reading the code found a loss. A branch knows the rows that it replaced or deleted by
+production's keys. When a merge changes those keys, the mirror's old rows say which new key each one became. If the only copy was lost
+first, nothing does, and the branch answered again only after a reset.
+
+| option | why not |
+| --- | --- |
+| Log the replaced row with each own write | Production may change the new key's columns afterwards, and the deleted row would come back. The branch may also have dropped them. |
+| Work the old key out from the new rows | Impossible if the merge drops a column of the old key. |
+| Hold own updates and deletes until the seed is secured | A first branch would be read-only for as long as the fill takes. |
+| Have the merge ask the branch cluster | Production must not wait for it. |
+| **Adopt only the first seed with one copy** | Taken. |
+
+The first seed needs no further guard. A merge that changes a key comes from a branch that changed it, and that edit already waits for a
+majority. Direct DDL can change a key too, but only of an empty table, where the replaced rows are gone anyway. So the danger was only in
+later seeds, and those are not in a hurry: after falling off the log, branches answer from the old mirror meanwhile. The cost is one more
+copy's time before they move on, and before a shard that lost its first seed answers. The refusal stays for the loss of a majority's disks.
+
+The fault checker also found that statements failed with `57P03` within milliseconds while a lost seed was taken again. The shard had a leader, which
+answered with a final error. It now refuses them as undelivered, so the gateway tries for its usual 20 s.

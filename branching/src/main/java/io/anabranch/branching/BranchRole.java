@@ -10,6 +10,7 @@ import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
 import io.anabranch.branching.mirror.BranchEntry;
+import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
@@ -110,6 +111,12 @@ public final class BranchRole implements ShardRole {
     return branch == null
         ? null
         : GuardedDatabase.of(new BranchDatabase(branch, data().isWhole(), clashes), branch, data());
+  }
+
+  @Override
+  public @Nullable String outage(DatabaseId id) {
+    Branch branch = data().branch(id);
+    return branch != null && data().lost().awaitsRowsOf(branch) ? LostRows.MIRROR_LOST : null;
   }
 
   @Override

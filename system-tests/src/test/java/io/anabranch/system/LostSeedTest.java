@@ -22,7 +22,8 @@ class LostSeedTest {
   private static final String SUM = "SELECT count(*), sum(n) FROM t";
   private static final String WITH_OWN_WRITES = "999|1004";
 
-  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 3);
+  @AutoClose
+  private static final TestCluster cluster = TestCluster.start(1, 3, "--log-retention", "1MB");
 
   @BeforeAll
   static void load() throws SQLException {
@@ -41,11 +42,7 @@ class LostSeedTest {
         only = cluster.leader("branch", 0);
         position = position("lost");
         cluster.kill(only);
-        for (NodeStatus node : cluster.nodes()) {
-          if (node.cluster().equals("production") && !node.shards().isEmpty()) {
-            DurableFiles.delete(node.dataDir().resolve("shard-0/role/lent"));
-          }
-        }
+        deleteCheckpoints();
       }
       String reason = "waits for " + only.id() + ", which may hold the only copy";
       await()
@@ -55,8 +52,16 @@ class LostSeedTest {
             assertThat(cluster.run("branch", "list").output()).contains(reason);
           });
       DurableFiles.delete(only.dataDir());
-      cluster.up();
-      assertThat(firstAnswer("lost")).containsExactly(WITH_OWN_WRITES);
+      CompletableFuture<Void> up;
+      CompletableFuture<List<String>> answer;
+      try (Failpoint retaking = cluster.freezeAt("seed.copied")) {
+        up = CompletableFuture.runAsync(cluster::up);
+        retaking.awaitReached();
+        answer = CompletableFuture.supplyAsync(() -> onlyTry("lost"));
+        await().during(Duration.ofSeconds(1)).until(() -> !answer.isDone());
+      }
+      up.join();
+      assertThat(answer.join()).containsExactly(WITH_OWN_WRITES);
     }
     assertThat(position("lost")).isGreaterThanOrEqualTo(position);
     cluster.ok("branch", "verify", "lost");
@@ -82,13 +87,91 @@ class LostSeedTest {
     cluster.ok("branch", "drop", "paused");
   }
 
+  @Test
+  void ownWritesOutliveALaterSeedThatIsLostBeforeAMergeChangesTheKey() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE keyed (id int, k int, code int NOT NULL, PRIMARY KEY (id, k))",
+        "CREATE TABLE filler (id int PRIMARY KEY, words text)",
+        "INSERT INTO keyed SELECT i, i, 10 * i FROM generate_series(1, 3) i");
+    cluster.ok("branch", "create", "own");
+    cluster.ok("branch", "create", "rekey");
+    cluster.execute(
+        "own", "DELETE FROM keyed WHERE id = 1", "UPDATE keyed SET code = 0 WHERE id = 2");
+    cluster.execute(
+        "rekey", "ALTER TABLE keyed DROP CONSTRAINT keyed_pkey, ADD PRIMARY KEY (id, code)");
+    cluster.ok("merge", "request", "rekey");
+    cluster.ok("merge", "approve", "rekey");
+
+    fallOffTheLog();
+    Failpoint first = cluster.freezeAt("seed.filling");
+    var up = CompletableFuture.runAsync(cluster::up);
+    try (var _ = holdOtherFollower(first)) {
+      NodeStatus only = cluster.leader("branch", 0);
+      cluster.kill(only);
+      DurableFiles.delete(only.dataDir());
+      deleteCheckpoints();
+      cluster.ok("merge", "apply", "rekey", "--no-wait");
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> cluster.ok("merge", "status", "rekey").get("state").asText(), "merged"::equals);
+    }
+    up.exceptionally(_ -> null).join();
+    cluster.up();
+
+    cluster.ok("merge", "wait", "rekey");
+    cluster.execute(PRODUCTION, "INSERT INTO keyed VALUES (4, 4, 40)");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(SQLException.class)
+        .untilAsserted(() ->
+            assertThat(cluster.query("own", "SELECT * FROM keyed ORDER BY id"))
+                .containsExactly("2|2|0", "3|3|30", "4|4|40"));
+    cluster.ok("branch", "drop", "own");
+    cluster.ok("branch", "drop", "rekey");
+  }
+
+  /** Stops the branch shard, and writes far more than production's log keeps. */
+  private static void fallOffTheLog() throws SQLException {
+    cluster.nodes().stream()
+        .filter(node -> node.cluster().equals("branch") && !node.shards().isEmpty())
+        .forEach(cluster::kill);
+    for (int id = 0; id < 40; id++) {
+      cluster.execute(
+          PRODUCTION, "INSERT INTO filler VALUES (%d, repeat('x', 500000))".formatted(id));
+    }
+  }
+
+  private static void deleteCheckpoints() throws IOException {
+    for (NodeStatus node : cluster.nodes()) {
+      if (node.cluster().equals("production") && !node.shards().isEmpty()) {
+        DurableFiles.delete(node.dataDir().resolve("shard-0/role/lent"));
+      }
+    }
+  }
+
+  /** Returns once both followers are held before their copy, as they are until the close. */
+  private static Failpoint holdOtherFollower(Failpoint first) throws IOException {
+    long one = first.awaitReached();
+    Failpoint second = cluster.freezeAt("seed.filling");
+    await().atMost(Duration.ofMinutes(1)).until(() -> second.awaitReached() != one);
+    return second;
+  }
+
+  private static List<String> onlyTry(String branch) {
+    try {
+      return cluster.query(branch, SUM);
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
   /** Writes on a new branch and alters it, while both followers are held until the close. */
   private static Failpoint branchOnOneReplica(String name) throws IOException, SQLException {
     Failpoint first = cluster.freezeAt("seed.filling");
     var created = CompletableFuture.runAsync(() -> cluster.ok("branch", "create", name));
-    long one = first.awaitReached();
-    Failpoint second = cluster.freezeAt("seed.filling");
-    await().atMost(Duration.ofMinutes(1)).until(() -> second.awaitReached() != one);
+    Failpoint second = holdOtherFollower(first);
     created.join();
     cluster.execute(
         name,

@@ -55,7 +55,11 @@ final class Promoter {
         .forEach(this::forget);
     due.forEach((command, trees) -> {
       if (!awaited.containsKey(command)) {
-        CompletableFuture<Void> built = host.shard().awaitTrees(trees, BuildQuorum.SERVING_REPLICA);
+        BuildQuorum quorum =
+            command instanceof MirrorCommand.AdoptSeed
+                ? host.data().seedQuorum()
+                : BuildQuorum.SERVING_REPLICA;
+        CompletableFuture<Void> built = host.shard().awaitTrees(trees, quorum);
         awaited.put(command, built);
         built.whenComplete((_, failure) -> {
           if (failure == null) {

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.Hold;
 import io.anabranch.protocol.BranchRequests;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
 import java.util.Collections;
@@ -23,14 +24,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param since while the mirror is empty, the first id that was given out after it was lost
  * @param freezes those that were made of an empty mirror
+ * @param byMajority whether a seed was lost that a majority had. While only a first seed was, no
+ *     merge changed a key, so a new key means that production had emptied the table.
  * @param hiddenKeys lists of replaced rows that could not be carried over a change of production's
- *     key, for lack of the rows that relate the two keys
+ *     key after such a loss, for lack of the rows that relate the two keys
  */
-public record LostRows(@Nullable Long since, Set<FreezeId> freezes, Set<TreeId> hiddenKeys) {
+public record LostRows(
+    @Nullable Long since, Set<FreezeId> freezes, boolean byMajority, Set<TreeId> hiddenKeys) {
   public static final String MIRROR_LOST =
       "the only copy of a shard's mirror was lost, and production is being copied again";
 
-  static final LostRows NONE = new LostRows(null, Set.of(), Set.of());
+  static final LostRows NONE = new LostRows(null, Set.of(), false, Set.of());
 
   public boolean mirror() {
     return since != null;
@@ -41,19 +45,24 @@ public record LostRows(@Nullable Long since, Set<FreezeId> freezes, Set<TreeId> 
     return mirror() || (branch.hold() != null && freezes.contains(branch.hold().freeze()));
   }
 
+  /** Returns whether they are missing, and will come back without anybody's help. */
+  public boolean awaitsRowsOf(Branch branch) {
+    return mirror() || (rowsOf(branch) && branch.feeding() != BranchRequests.Feeding.NEEDS_REBASE);
+  }
+
   /** Throws unless this store can say which rows a branch shows. */
   public void requireRowsOf(Branch branch) {
     if (rowsOf(branch)) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          mirror() || branch.feeding() != BranchRequests.Feeding.NEEDS_REBASE
+          awaitsRowsOf(branch)
               ? MIRROR_LOST
               : "the only copy of the branch's old rows on one shard was lost; rebase the branch");
     }
     if (hiddenKeysOf(branch)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "production changed a primary key while the only copy of a shard's mirror was lost, so"
+          "production changed a primary key while most of a branch shard's disks were lost, so"
               + " the rows that this branch replaced cannot be found; reset the branch");
     }
   }
@@ -64,7 +73,8 @@ public record LostRows(@Nullable Long since, Set<FreezeId> freezes, Set<TreeId> 
   }
 
   /** Returns what is lost once another seed is adopted, with its rows or without. */
-  LostRows afterAdoption(Stream<Branch> branches, boolean withRows, long nextId) {
+  LostRows afterAdoption(
+      Stream<Branch> branches, boolean withRows, BuildQuorum quorum, long nextId) {
     Set<FreezeId> empty = new HashSet<>();
     branches
         .map(Branch::hold)
@@ -72,10 +82,15 @@ public record LostRows(@Nullable Long since, Set<FreezeId> freezes, Set<TreeId> 
         .map(Hold::freeze)
         .filter(freeze -> freezes.contains(freeze) || (since != null && freeze.value() >= since))
         .forEach(empty::add);
-    return new LostRows(withRows ? null : nextId, empty, hiddenKeys);
+    return new LostRows(
+        withRows ? null : nextId,
+        empty,
+        byMajority || (!withRows && quorum == BuildQuorum.MAJORITY),
+        hiddenKeys);
   }
 
   LostRows withHiddenKeys(TreeId tree) {
-    return new LostRows(since, freezes, Set.copyOf(Sets.union(hiddenKeys, Set.of(tree))));
+    return new LostRows(
+        since, freezes, byMajority, Set.copyOf(Sets.union(hiddenKeys, Set.of(tree))));
   }
 }

@@ -10,6 +10,7 @@ import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import java.util.Collection;
@@ -91,6 +92,16 @@ public final class MirrorData {
   /** Returns false while the loss of one replica could lose the mirror's rows. */
   public boolean isSecured() {
     return adoption == null || adoption.secured();
+  }
+
+  /**
+   * Returns who must have the seed under way before it is adopted. A branch knows the rows that it
+   * replaced by production's keys, and needs the mirror's rows to follow a change of those keys. No
+   * such change can be merged before the first seed is secured, since the branch that makes it
+   * waits for that. Afterwards one can come at any time, so later seeds are never on one disk.
+   */
+  public BuildQuorum seedQuorum() {
+    return mirror.tables() == null ? BuildQuorum.SERVING_REPLICA : BuildQuorum.MAJORITY;
   }
 
   public LostRows lost() {

@@ -15,6 +15,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.Batch;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.TreeId;
@@ -170,6 +171,7 @@ public final class MirrorMachine {
     ProductionTables old = data.mirror().tables();
     LogTail before = data.feed().applied();
     boolean withRows = data.store().staged().containsAll(seed.localTrees());
+    BuildQuorum quorum = data.seedQuorum();
     Adoption earlier = data.adoption();
     data.put(
         batch,
@@ -200,7 +202,9 @@ public final class MirrorMachine {
           }
           passOrders(reshaping, source.lastCutId());
         });
-    data.put(batch, data.lost().afterAdoption(data.branches(), withRows, data.mirror().nextId()));
+    data.put(
+        batch,
+        data.lost().afterAdoption(data.branches(), withRows, quorum, data.mirror().nextId()));
     Failpoints.reach("seed.adopted");
   }
 

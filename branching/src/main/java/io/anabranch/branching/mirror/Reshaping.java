@@ -78,7 +78,7 @@ final class Reshaping {
     change.accept(next);
     Branch changed = next.finish(Objects.requireNonNull(tables).current(), data.isWhole(tables));
     data.put(batch, entry.with(changed));
-    if (data.lost().rowsOf(branch)) {
+    if (data.lost().byMajority() && data.lost().rowsOf(branch)) {
       noteLostKeys(branch, changed);
     }
   }

@@ -87,7 +87,9 @@ public final class SeedCopier implements AutoCloseable {
       lastTask = lastTask.thenCompose(_ -> discardStaged(host, old.store));
     }
     if (seed != null && copy == null) {
-      SeedCopy next = new SeedCopy(seed, host, transport, files, peers, this::isAwaited);
+      SeedCopy next =
+          new SeedCopy(
+              seed, data.get().seedQuorum(), host, transport, files, peers, this::isAwaited);
       next.setLeading(leading);
       files.use(next.id());
       copy = next;

@@ -12,6 +12,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FetchListener;
 import io.anabranch.net.files.FileTransfer;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
@@ -30,7 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gets one seed into one store. Until the log adopts the seed, only the leader copies, from
- * production. Afterwards the others fill in behind it. Any thread may ask how it stands.
+ * production. The others fill in behind it: after the adoption of a mirror's first seed, and before
+ * that of a later one. Any thread may ask how it stands.
  */
 final class SeedCopy {
   private static final Logger LOG = LoggerFactory.getLogger(SeedCopy.class);
@@ -46,6 +48,7 @@ final class SeedCopy {
   private final SeedFiles files;
   private final SeedPeers peers;
   private final BooleanSupplier awaited;
+  private final boolean needsMajority;
   private final SeedSources sources;
   private final Progress progress;
   private final Set<String> verified = ConcurrentHashMap.newKeySet();
@@ -63,12 +66,14 @@ final class SeedCopy {
 
   SeedCopy(
       MirrorState.Seed seed,
+      BuildQuorum quorum,
       ShardHost host,
       Transport transport,
       SeedFiles files,
       SeedPeers peers,
       BooleanSupplier awaited) {
     this.awaited = awaited;
+    needsMajority = quorum == BuildQuorum.MAJORITY;
     this.seed = seed;
     this.host = host;
     this.transport = transport;
@@ -136,7 +141,7 @@ final class SeedCopy {
   }
 
   private boolean isNeeded() {
-    return !stopped && (leading || adopted);
+    return !stopped && (leading || adopted || needsMajority);
   }
 
   Done run() {
@@ -151,6 +156,8 @@ final class SeedCopy {
           fillIn();
         } else if (leading && !lenderSpoiled) {
           copyFrom(lender());
+        } else if (needsMajority && !leading) {
+          followLeader();
         } else if (!stopped) {
           scheduler.await(woken);
         }
@@ -183,15 +190,7 @@ final class SeedCopy {
     // Tries at a source that stays silent must not call off a snapshot that is on its way.
     wantsSnapshot = next instanceof SeedSources.TakeSnapshot || (wantsSnapshot && !onlyHope);
     switch (next) {
-      case SeedSources.Copy(NodeId source) -> {
-        Failpoints.reach("seed.filling");
-        try {
-          copyFrom(source);
-          Failpoints.reach("seed.filled");
-        } catch (CallException | FileTransfer.SourceGoneException _) {
-          sources.failed(source);
-        }
-      }
+      case SeedSources.Copy(NodeId source) -> fillFrom(source);
       case SeedSources.AwaitTurn _ -> scheduler.sleep(POLL);
       case SeedSources.TakeSnapshot _, SeedSources.AwaitPeers _ -> scheduler.sleep(RETRY);
       case SeedSources.GoWithout _ -> {
@@ -202,6 +201,28 @@ final class SeedCopy {
         Failpoints.reach("seed.given-up");
         host.loop().execute(host::retryApply);
       }
+    }
+  }
+
+  /** Copies once a peer has the seed, so that production lends it only once. */
+  private void followLeader() {
+    Map<NodeId, SeedRequests.Answer> answers =
+        scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
+    if (answers.values().stream().anyMatch(SeedRequests.Answer::hasRows)
+        && sources.next(answers) instanceof SeedSources.Copy(NodeId source)) {
+      fillFrom(source);
+    } else {
+      scheduler.sleep(POLL);
+    }
+  }
+
+  private void fillFrom(NodeId source) {
+    Failpoints.reach("seed.filling");
+    try {
+      copyFrom(source);
+      Failpoints.reach("seed.filled");
+    } catch (CallException | FileTransfer.SourceGoneException _) {
+      sources.failed(source);
     }
   }
 
@@ -230,7 +251,7 @@ final class SeedCopy {
     while (!running.isDone()) {
       if (!isNeeded()) {
         running.cancel(false);
-      } else if (adopted && !progress.moving()) {
+      } else if ((adopted || !leading) && !progress.moving()) {
         running.cancel(false);
         throw new CallException.NotDelivered(source + " has stopped sending");
       }

@@ -235,6 +235,21 @@ public final class LeaderEndpoints {
     };
   }
 
+  private void requireNoOutage(Request<?> request) {
+    DatabaseId database =
+        switch (request) {
+          case StatementRequests.Autocommit autocommit -> autocommit.statement().database();
+          case StatementRequests.Execute execute -> execute.statement().database();
+          case StatementRequests.Query query -> query.statement().database();
+          case StampRequests.ReadStamp stamp -> stamp.database();
+          default -> null;
+        };
+    String outage = database == null ? null : shard.role().outage(database);
+    if (outage != null) {
+      throw new CallException.NotDelivered(outage);
+    }
+  }
+
   /** No cut may fall inside a swap or a large commit, so such a shard holds nothing. */
   private static CompletableFuture<CutRequests.Held> hold(Leader leader, CutRequests.Hold request) {
     return leader
@@ -311,7 +326,12 @@ public final class LeaderEndpoints {
                       answer.completeExceptionally(
                           new CallException.NotLeader(shard.raft().status().leader()));
                     } else {
-                      present.serve(() -> handler.apply(present, request), answer);
+                      present.serve(
+                          () -> {
+                            requireNoOutage(request);
+                            return handler.apply(present, request);
+                          },
+                          answer);
                     }
                   });
                   return answer;

@@ -156,7 +156,8 @@ class ValuesSurviveTest {
     run(PRODUCTION, "INSERT INTO @ VALUES (1, 1, 20)");
 
     cluster.merge(name);
-    assertThat(read(PRODUCTION, "SELECT count(*), count(DISTINCT u) FROM @")).containsExactly("2|2");
+    assertThat(read(PRODUCTION, "SELECT count(*), count(DISTINCT u) FROM @"))
+        .containsExactly("2|2");
   }
 
   @Test
