@@ -7,6 +7,8 @@ import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.peers.Cores;
 import io.anabranch.bench.report.Comparison;
 import io.anabranch.bench.report.Printable;
+import io.anabranch.bench.workload.Session;
+import io.anabranch.bench.workload.SharedRate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +37,7 @@ import picocli.CommandLine.ScopeType;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class BenchCommand implements Callable<Integer> {
   private static final int USUAL_SHARDS = 4;
-  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration POLL = Duration.ofSeconds(1);
 
   @ParentCommand CommandContext context;
   @Mixin final Settings settings = new Settings();
@@ -77,6 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
   int prepare() throws IOException {
     return onCluster(cluster -> {
       new Run(cluster, settings).prepare();
+      SharedRate.create(cluster.production(), settings.rate);
       return new Message("The tables are ready.");
     });
   }
@@ -101,25 +104,32 @@ public final class BenchCommand implements Callable<Integer> {
     Files.deleteIfExists(stop);
     return onCluster(cluster ->
         new Run(cluster, settings)
-            .traffic(() -> {
+            .traffic(traffic -> {
               cluster.show("traffic, until " + stop + " exists", 0, 0);
-              for (long start = System.nanoTime();
-                  !Files.exists(stop) && System.nanoTime() - start < seconds * 1e9; ) {
-                sleepUninterruptibly(POLL);
+              try (Session session = new Session(cluster.production())) {
+                for (long start = System.nanoTime();
+                    !Files.exists(stop) && System.nanoTime() - start < seconds * 1e9; ) {
+                  SharedRate.get(session)
+                      .ifPresent(rate -> traffic.setRate((double) rate / settings.slices));
+                  sleepUninterruptibly(POLL);
+                }
               }
             }));
   }
 
   @Command(
       name = "cycle",
-      description = "Run the standard cycle while other machines run the traffic.")
+      description =
+          "Run the standard cycle, or undo it, while other machines run the traffic at --rate.")
   int cycle() throws IOException {
-    return onCluster(cluster ->
-        new Message(
-            new Run(cluster, settings)
-                .cycle().phases().stream()
-                    .map(phase -> phase.name() + ": " + phase.seconds() + " s")
-                    .collect(Collectors.joining(", "))));
+    return onCluster(cluster -> {
+      SharedRate.set(cluster.production(), settings.rate);
+      return new Message(
+          new Run(cluster, settings)
+              .cycle().phases().stream()
+                  .map(phase -> phase.name() + ": " + phase.seconds() + " s")
+                  .collect(Collectors.joining(", ")));
+    });
   }
 
   @Command(
@@ -131,11 +141,15 @@ public final class BenchCommand implements Callable<Integer> {
               paramLabel = "FILE",
               description =
                   "Lines of START END NAME, in Unix seconds. Each gets a row in the report.")
-          Optional<Path> faults)
+          Optional<Path> faults,
+      @Option(
+              names = "--unchecked",
+              description = "Report while the traffic still runs, and so without its check.")
+          boolean unchecked)
       throws IOException {
     Settings.require(faults.stream().allMatch(Files::isRegularFile), "--faults names no file");
     String text = faults.isPresent() ? Files.readString(faults.get()) : "";
-    return Run.report(settings, FaultList.parse(text)).print(context.json());
+    return Run.report(settings, FaultList.parse(text), !unchecked).print(context.json());
   }
 
   @Command(

@@ -138,7 +138,7 @@ final class Peers {
       run.prepare();
       run.load();
       List<Timeline.Phase> phases = new ArrayList<>();
-      Report.Slice load = run.traffic(() -> phases.addAll(run.cycle().phases()));
+      Report.Slice load = run.traffic(_ -> phases.addAll(run.cycle().phases()));
       cluster.createBranch("backlog");
       double seconds = backlog.catchUp(cluster, "backlog");
       add(
@@ -188,7 +188,7 @@ final class Peers {
               1,
               settings,
               progress,
-              () -> {
+              _ -> {
                 timeline.idle(settings.warmUp(), settings.idle());
                 job(timeline, "pg_repack", repack);
                 jobWithOpenTransactions(timeline, "pg_repack", source, repack);
@@ -274,7 +274,7 @@ final class Peers {
               1,
               settings,
               progress,
-              () -> {
+              _ -> {
                 timeline.idle(settings.warmUp(), settings.idle());
                 job(
                     timeline,

@@ -18,6 +18,7 @@ import io.anabranch.bench.workload.Dataset;
 import io.anabranch.bench.workload.LatencyLog;
 import io.anabranch.bench.workload.Ledger;
 import io.anabranch.bench.workload.Loader;
+import io.anabranch.bench.workload.SlowWriteLog;
 import io.anabranch.bench.workload.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +34,6 @@ import java.util.LongSummaryStatistics;
  * folder.
  */
 final class Run {
-  private static final String CYCLE = "cycle";
   private static final String SLICE = "slice-";
 
   private final Cluster cluster;
@@ -51,7 +51,7 @@ final class Run {
 
   /** Work that is done while the load runs. */
   interface Meanwhile {
-    void run() throws IOException;
+    void run(Traffic traffic) throws IOException;
   }
 
   Run(Cluster cluster, Settings settings) throws IOException {
@@ -70,8 +70,8 @@ final class Run {
     if (!settings.reuse) {
       System.err.print(load().text());
     }
-    traffic(this::cycle);
-    return report(settings, List.of());
+    traffic(_ -> cycle());
+    return report(settings, List.of(), true);
   }
 
   void prepare() {
@@ -109,6 +109,10 @@ final class Run {
     return settings.out.resolve(SLICE + slice + ".hlog");
   }
 
+  private static Path slowWriteLog(Settings settings, int slice) {
+    return settings.out.resolve(SLICE + slice + "-slow.csv");
+  }
+
   /** Writes and reads this slice while other work runs, then checks all of it. */
   Report.Slice traffic(Meanwhile meanwhile) throws IOException {
     return traffic(cluster.production(), cluster.shards(), settings, cluster.progress(), meanwhile);
@@ -137,10 +141,12 @@ final class Run {
     Path resultFile = settings.out.resolve(SLICE + settings.slice + ".json");
     Files.deleteIfExists(resultFile);
     LatencyLog log = new LatencyLog(sliceLog(settings, settings.slice));
-    Traffic traffic = new Traffic(production, ledgers, settings.mix(shards), log);
+    var slow = new SlowWriteLog(slowWriteLog(settings, settings.slice), settings.slice);
+    Traffic traffic = new Traffic(production, ledgers, settings.mix(shards), log, slow);
     try (log;
+        slow;
         traffic) {
-      meanwhile.run();
+      meanwhile.run(traffic);
     }
     Report.Slice result =
         new Report.Slice(checker.check(ledgers).plus(traffic.surprises()), log.errors());
@@ -149,10 +155,10 @@ final class Run {
   }
 
   Cycle.Result cycle() throws IOException {
-    try (LatencyLog log = new LatencyLog(settings.out.resolve(CYCLE + ".hlog"));
+    try (LatencyLog log = new LatencyLog(settings.out.resolve(settings.part + ".hlog"));
         Cycle cycle = new Cycle(cluster, dataset)) {
       Cycle.Result result = cycle.run(settings.warmUp(), settings.idle(), settings.branches, log);
-      Files.writeString(settings.out.resolve(CYCLE + ".json"), Json.write(result));
+      Files.writeString(settings.out.resolve(settings.part + ".json"), Json.write(result));
 
       return result;
     }
@@ -160,20 +166,27 @@ final class Run {
 
   /**
    * Adds up the files of the cycle and of every slice, and writes the latency series and its plot.
+   *
+   * @param checked whether the load has ended and checked the rows
    */
-  static Report report(Settings settings, List<Timeline.Phase> faults) throws IOException {
-    Cycle.Result cycle = read(Cycle.Result.class, settings.out.resolve(CYCLE + ".json"));
+  static Report report(Settings settings, List<Timeline.Phase> faults, boolean checked)
+      throws IOException {
+    Cycle.Result cycle = read(Cycle.Result.class, settings.out.resolve(settings.part + ".json"));
     List<Report.Slice> slices = new ArrayList<>();
-    List<Path> logs = new ArrayList<>(List.of(settings.out.resolve(CYCLE + ".hlog")));
+    List<Path> logs = new ArrayList<>(List.of(settings.out.resolve(settings.part + ".hlog")));
+    List<Path> slowWriteLogs = new ArrayList<>();
     for (int slice = 0; slice < settings.slices; slice++) {
-      slices.add(read(Report.Slice.class, settings.out.resolve(SLICE + slice + ".json")));
-      logs.add(sliceLog(settings, slice));
+      if (checked) {
+        slices.add(read(Report.Slice.class, settings.out.resolve(SLICE + slice + ".json")));
+      }
+      slowWriteLogs.add(gathered(slowWriteLog(settings, slice)));
+      logs.add(gathered(sliceLog(settings, slice)));
       requireCovers(logs.getLast(), cycle.phases());
     }
     LatencySeries series = LatencySeries.of("Anabranch", cycle.phases(), logs);
     Files.writeString(settings.out.resolve("latency.csv"), series.csv());
     Files.writeString(settings.out.resolve("latency.svg"), LatencyPlot.svg(List.of(series)));
-    Report report = Report.of(cycle, faults, slices, logs);
+    Report report = Report.of(cycle, faults, slices, logs, slowWriteLogs);
     Files.writeString(settings.out.resolve("report.json"), Json.write(report));
     return report;
   }
@@ -189,8 +202,12 @@ final class Run {
   }
 
   private static <T> T read(Class<T> type, Path file) throws IOException {
+    return Json.readAnswer(type, Files.readString(gathered(file)));
+  }
+
+  private static Path gathered(Path file) {
     Settings.require(
         Files.exists(file), file + " is missing: gather every machine's results in one folder");
-    return Json.readAnswer(type, Files.readString(file));
+    return file;
   }
 }

@@ -140,7 +140,15 @@ final class Settings {
       description = "Where logs, results and plots go (default: bench-results).")
   Path out = Path.of("bench-results");
 
+  @Option(
+      names = "--part",
+      paramLabel = "NAME",
+      scope = ScopeType.INHERIT,
+      description = "Names the cycle's files, so that one run can hold several (default: cycle).")
+  String part = "cycle";
+
   Dataset dataset() {
+    require(part.matches("[a-z0-9-]{1,20}"), "--part takes at most 20 letters, digits and dashes");
     require(slice >= 0 && slice < slices, "--slice must be from 0 to one less than --slices");
     require(
         rows / slices >= Charge.PER_ACCOUNT
@@ -181,8 +189,7 @@ final class Settings {
   }
 
   Mix mix(int shards) {
-    return new Mix(
-        rate / slices, rate / slices / 4, connections, skew, crossShard, hotShard, shards);
+    return new Mix((double) rate / slices, connections, skew, crossShard, hotShard, shards);
   }
 
   Duration warmUp() {

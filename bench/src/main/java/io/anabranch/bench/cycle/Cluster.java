@@ -45,7 +45,11 @@ public record Cluster(
   }
 
   public int shards() {
-    return productionNodes()
+    return shards(productionNodes().toList());
+  }
+
+  static int shards(List<ClusterStatus.Node> nodes) {
+    return nodes.stream()
             .flatMap(node -> node.shards().stream())
             .mapToInt(ClusterStatus.Replica::shard)
             .max()
@@ -54,10 +58,12 @@ public record Cluster(
   }
 
   Stream<ClusterStatus.Node> productionNodes() {
-    return api.status().nodes().stream()
-        .filter(node ->
-            node.cluster() == ClusterStatus.Cluster.PRODUCTION
-                && node.role() == ClusterStatus.NodeRole.SHARD);
+    return api.status().nodes().stream().filter(Cluster::holdsProduction);
+  }
+
+  static boolean holdsProduction(ClusterStatus.Node node) {
+    return node.cluster() == ClusterStatus.Cluster.PRODUCTION
+        && node.role() == ClusterStatus.NodeRole.SHARD;
   }
 
   public void show(String activity, long done, long total) {

@@ -35,16 +35,20 @@ public final class Cycle implements AutoCloseable {
   /**
    * What a cycle measured by itself. The load's latencies are in its logs.
    *
+   * @param reversed whether it found the standard change made, and undid it
    * @param settledSeconds from the first branch's start, or null if the clusters never settled
    * @param longestBlockMs the longest that the swap held a write, as the shards saw it
+   * @param shards who led production's shards, over time
    */
   public record Result(
+      boolean reversed,
       List<Timeline.Phase> phases,
       @Nullable Double settledSeconds,
       long swapAttempts,
       double longestBlockMs,
       Checker.Result openTransaction,
-      Crowd.@Nullable Result branches) {}
+      Crowd.@Nullable Result branches,
+      List<ClusterWatch.Change> shards) {}
 
   private final Cluster cluster;
   private final Dataset dataset;
@@ -62,11 +66,7 @@ public final class Cycle implements AutoCloseable {
    * Merges the opposite change if an earlier cycle has run, so that loaded rows can serve again.
    */
   public void undoEarlier() {
-    if (cluster
-            .production()
-            .number(
-                "SELECT count(*) FROM information_schema.columns WHERE table_name = 'charges' AND column_name = 'tax_cents'")
-        > 0) {
+    if (isChanged()) {
       cluster.createBranch(branch);
       cluster.database(branch).execute(UNDO);
       cluster.buildMerge(branch);
@@ -74,44 +74,69 @@ public final class Cycle implements AutoCloseable {
     }
   }
 
-  /** Runs the cycle under a load that has just started, with so many branches live in all. */
+  private boolean isChanged() {
+    return cluster
+            .production()
+            .number(
+                "SELECT count(*) FROM information_schema.columns WHERE table_name = 'charges' AND column_name = 'tax_cents'")
+        > 0;
+  }
+
+  /**
+   * Runs the cycle under a load that has just started, with so many branches live in all. If an
+   * earlier cycle has made the change, this one makes the opposite change.
+   */
   public Result run(Duration warmUp, Duration idle, int branches, LatencyLog log) {
-    timeline.idle(warmUp, idle);
-    long startMillis =
-        timeline
-            .run("branch", Role.CYCLE, dataset.rows(), () -> cluster.createBranch(branch))
-            .startMillis();
-    try (Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {
+    boolean reversed = isChanged();
+    try (ClusterWatch watch = new ClusterWatch(cluster.api());
+        Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {
+      // What earlier work left to do must not count as the usual latency.
+      watch.awaitSettled(System.currentTimeMillis(), LONGEST_SETTLING);
+      timeline.idle(warmUp, idle);
+      long startMillis =
+          timeline
+              .run("branch", Role.CYCLE, dataset.rows(), () -> cluster.createBranch(branch))
+              .startMillis();
       if (branches > 1) {
         crowd.gather(branches - 1, idle, log);
       }
-      timeline.run("alter", Role.CYCLE, dataset.rows(), () -> cluster.alter(branch, CHANGE));
+      timeline.run(
+          "alter",
+          Role.CYCLE,
+          dataset.rows(),
+          () -> cluster.alter(branch, reversed ? UNDO : CHANGE));
       timeline.run("merge", Role.CYCLE, dataset.rows(), () -> cluster.buildMerge(branch));
       OpenTransaction open = new OpenTransaction(cluster.production());
-
-      timeline.run("swap", Role.CYCLE, 0, () -> cluster.swap(branch));
+      long swappedMillis =
+          timeline.run("swap", Role.CYCLE, 0, () -> cluster.swap(branch)).endMillis();
       AtomicReference<Checker.Result> committed = new AtomicReference<>();
-      Long settledMillis;
-      try (Settling settling = new Settling(cluster.api())) {
-        timeline.run(
-            "after",
-            Role.OTHER,
-            0,
-            () -> {
-              committed.set(open.finish());
-              sleepUninterruptibly(AFTERMATH);
-            });
-        timeline.run("settle", Role.OTHER, 0, () -> settling.await(LONGEST_SETTLING));
-        settledMillis = settling.sinceMillis();
-      }
+      timeline.run(
+          "after",
+          Role.OTHER,
+          0,
+          () -> {
+            committed.set(open.finish());
+            sleepUninterruptibly(AFTERMATH);
+          });
+      AtomicReference<Double> settledSeconds = new AtomicReference<>();
+      timeline.run(
+          "settle",
+          Role.OTHER,
+          0,
+          () ->
+              watch
+                  .awaitSettled(swappedMillis, LONGEST_SETTLING)
+                  .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3)));
       MergeStatus merge = cluster.api().mergeStatus(branch);
       return new Result(
+          reversed,
           timeline.phases(),
-          settledMillis == null ? null : (settledMillis - startMillis) / 1e3,
+          settledSeconds.get(),
           merge.swapAttempts(),
           merge.longestBlockMs(),
           Objects.requireNonNull(committed.get()),
-          branches > 1 ? crowd.result() : null);
+          branches > 1 ? crowd.result() : null,
+          watch.changes());
     }
   }
 

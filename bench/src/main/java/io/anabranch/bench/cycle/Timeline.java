@@ -29,6 +29,10 @@ public final class Timeline {
     public double seconds() {
       return (endMillis - startMillis) / 1e3;
     }
+
+    public boolean includes(long millis) {
+      return millis >= startMillis && millis <= endMillis;
+    }
   }
 
   private final List<Phase> phases = new ArrayList<>();

@@ -34,7 +34,7 @@ public record LatencySeries(String title, List<Point> points, List<Mark> marks) 
         logs,
         interval -> {
           long at = interval.startMillis() - start;
-          if (interval.kind() == LatencyLog.Kind.WRITE && at >= 0 && at < length) {
+          if (interval.kind().isWrite() && at >= 0 && at < length) {
             steps
                 .computeIfAbsent(at / step, _ -> new Histogram(LatencyLog.SIGNIFICANT_DIGITS))
                 .add(interval.micros());

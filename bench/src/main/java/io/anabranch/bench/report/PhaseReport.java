@@ -25,6 +25,8 @@ public record PhaseReport(
     long rowsPerSecond,
     long megabytesPerSecond,
     Latency writes,
+    Latency singleRows,
+    Latency transfers,
     double p99Ratio,
     long slowWrites,
     Latency reads,
@@ -49,11 +51,12 @@ public record PhaseReport(
     LatencyLog.read(logs, interval -> sums.forEach(sum -> sum.offer(interval)));
     double idleP99 =
         sums.stream()
-            .filter(sum -> sum.phase.role() == Timeline.Role.BASELINE)
-            .findFirst()
-            .orElseThrow()
-            .latency(Kind.WRITE)
-            .p99Ms();
+                .filter(sum -> sum.phase.role() == Timeline.Role.BASELINE)
+                .findFirst()
+                .orElseThrow()
+                .writes
+                .getValueAtPercentile(99)
+            / 1e3;
     return sums.stream().map(sum -> sum.report(idleP99)).toList();
   }
 
@@ -68,6 +71,8 @@ public record PhaseReport(
             "p50 ms",
             "p99 ms",
             "x idle",
+            "one row p99",
+            "transfer p99",
             "max ms",
             "over 300",
             "read p99",
@@ -84,6 +89,8 @@ public record PhaseReport(
           phase.writes.p50Ms,
           phase.writes.p99Ms,
           phase.p99Ratio,
+          phase.singleRows.p99Ms,
+          phase.transfers.p99Ms,
           phase.writes.maxMs,
           phase.slowWrites,
           phase.reads.p99Ms,
@@ -96,6 +103,7 @@ public record PhaseReport(
   private static final class Sums {
     private final Timeline.Phase phase;
     private final Map<Kind, Histogram> byKind = new EnumMap<>(Kind.class);
+    private final Histogram writes = new Histogram(LatencyLog.SIGNIFICANT_DIGITS);
 
     Sums(Timeline.Phase phase) {
       this.phase = phase;
@@ -110,6 +118,9 @@ public record PhaseReport(
                   && interval.startMillis() <= phase.endMillis();
       if (belongs) {
         histogram(interval.kind()).add(interval.micros());
+        if (interval.kind().isWrite()) {
+          writes.add(interval.micros());
+        }
       }
     }
 
@@ -123,16 +134,17 @@ public record PhaseReport(
 
     PhaseReport report(double idleP99) {
       long rate = Math.round(phase.rows() / Math.max(phase.seconds(), 1e-3));
-      Latency writes = latency(Kind.WRITE);
+      Latency all = Latency.of(writes);
       return new PhaseReport(
           phase.name(),
           phase.seconds(),
           rate,
           rate * Charge.BYTES / 1_000_000,
-          writes,
-          idleP99 == 0 ? 0 : Math.round(100 * writes.p99Ms / idleP99) / 100.0,
-          histogram(Kind.WRITE)
-              .getCountBetweenValues(Report.BLOCK_LIMIT_MS * 1_000L, Long.MAX_VALUE),
+          all,
+          latency(Kind.WRITE),
+          latency(Kind.TRANSFER),
+          idleP99 == 0 ? 0 : Math.round(100 * all.p99Ms / idleP99) / 100.0,
+          writes.getCountBetweenValues(Report.BLOCK_LIMIT_MS * 1_000L, Long.MAX_VALUE),
           latency(Kind.READ),
           latency(Kind.LAG),
           latency(Kind.LATE),

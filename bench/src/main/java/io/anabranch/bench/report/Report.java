@@ -5,8 +5,10 @@ import io.anabranch.bench.cycle.Cycle;
 import io.anabranch.bench.cycle.OpenTransaction;
 import io.anabranch.bench.cycle.Timeline;
 import io.anabranch.bench.workload.Checker;
+import io.anabranch.bench.workload.SlowWriteLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -16,16 +18,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The outcome of one standard cycle.
  *
+ * @param reversed whether it undid the standard change
+ * @param check null while the load still runs
  * @param errors the first few different errors that requests got
  */
 public record Report(
+    boolean reversed,
     double cycleSeconds,
     @Nullable Double settledSeconds,
     List<PhaseReport> phases,
+    List<Stall> stalls,
     long swapAttempts,
     double longestBlockMs,
     Crowd.@Nullable Result branches,
-    Checker.Result check,
+    Checker.@Nullable Result check,
     List<String> errors)
     implements Printable {
   static final int BLOCK_LIMIT_MS = 300;
@@ -45,29 +51,50 @@ public record Report(
     }
   }
 
+  /** Adds up a cycle. Without slices, it says that the rows are not checked. */
   public static Report of(
-      Cycle.Result cycle, List<Timeline.Phase> faults, List<Slice> slices, List<Path> logs)
+      Cycle.Result cycle,
+      List<Timeline.Phase> faults,
+      List<Slice> slices,
+      List<Path> logs,
+      List<Path> slowWriteLogs)
       throws IOException {
+    List<Timeline.Phase> phases = Stream.concat(cycle.phases().stream(), faults.stream()).toList();
+    List<SlowWriteLog.Write> slow = new ArrayList<>();
+    for (Path log : slowWriteLogs) {
+      slow.addAll(
+          SlowWriteLog.read(
+              log,
+              write ->
+                  (write.millis() >= Stall.LEAST_MS || write.failed())
+                      && phases.stream().anyMatch(phase -> phase.includes(write.endMillis()))));
+    }
     long millis =
         cycle.phases().stream()
             .filter(phase -> phase.role() == Timeline.Role.CYCLE)
             .mapToLong(phase -> phase.endMillis() - phase.startMillis())
             .sum();
     return new Report(
+        cycle.reversed(),
         millis / 1e3,
         cycle.settledSeconds(),
-        PhaseReport.of(Stream.concat(cycle.phases().stream(), faults.stream()).toList(), logs),
+        PhaseReport.of(phases, logs),
+        Stall.of(slow, phases, cycle.shards()),
         cycle.swapAttempts(),
         cycle.longestBlockMs(),
         cycle.branches(),
-        slices.stream().map(Slice::check).reduce(cycle.openTransaction(), Checker.Result::plus),
+        slices.isEmpty() && cycle.openTransaction().wrong() == 0
+            ? null
+            : slices.stream()
+                .map(Slice::check)
+                .reduce(cycle.openTransaction(), Checker.Result::plus),
         slices.stream().flatMap(slice -> slice.errors().stream()).distinct().toList());
   }
 
   /** A slow write is reported and is no failure, since a busy machine causes them too. */
   @Override
   public int exitCode() {
-    return check.wrong() > 0
+    return check != null && check.wrong() > 0
         ? EXIT_DIFFERENCE
         : (longestBlockMs > BLOCK_LIMIT_MS
                 || !errors.isEmpty()
@@ -79,10 +106,14 @@ public record Report(
   @Override
   public String text() {
     StringBuilder out = new StringBuilder(PhaseReport.table(phases));
+    if (!stalls.isEmpty()) {
+      out.append('\n').append(Stall.table(stalls));
+    }
     out.append(
         String.format(
             Locale.ROOT,
-            "%nThe cycle took %.2f s, and %s. The slowest write in any phase took %.1f ms.%nThe swap took %d attempt(s) and held no write over %.1f ms, with a %d s transaction open across it.%n",
+            "%nThe cycle%s took %.2f s, and %s. The slowest write in any phase took %.1f ms.%nThe swap took %d attempt(s) and held no write over %.1f ms, with a %d s transaction open across it.%n",
+            reversed ? ", which undid the standard change," : "",
             cycleSeconds,
             settledSeconds == null
                 ? "did not settle"
@@ -94,7 +125,8 @@ public record Report(
     if (branches != null) {
       out.append(describe(branches));
     }
-    return out.append(describe(check, errors)).toString();
+    return out.append(check == null ? "The rows are not checked yet.\n" : describe(check, errors))
+        .toString();
   }
 
   private String describe(Crowd.Result crowd) {

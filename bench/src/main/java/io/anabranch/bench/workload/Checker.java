@@ -5,6 +5,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 import com.google.common.collect.Lists;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -25,9 +26,6 @@ public final class Checker {
   private static final int MAX_EXAMPLES = 10;
   private static final int ATTEMPTS = 10;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-
-  /** The place of tax_cents, after the columns that were loaded. */
-  private static final int TAX_COLUMN = 9;
 
   /**
    * What a check found.
@@ -116,7 +114,7 @@ public final class Checker {
     Result result = Result.NONE;
     long firstAccountPaid = 0;
     try (ResultSet row = query.executeQuery()) {
-      boolean taxed = row.getMetaData().getColumnCount() >= TAX_COLUMN;
+      int tax = taxColumn(row.getMetaData());
       while (row.next()) {
         Charge original = Charge.of(row.getLong(1), row.getInt(2));
         long key = Charge.key(original.account(), original.id());
@@ -128,7 +126,7 @@ public final class Checker {
         if (!seen.add(mixed(key))
             || !ledger.peek(key).allows(original, amount, status)
             || !isUntouchedElsewhere(row, original)
-            || (taxed && row.getLong(TAX_COLUMN) != amount / 5)) {
+            || (tax > 0 && row.getLong(tax) != amount / 5)) {
           result =
               result.plus(
                   Result.wrong(
@@ -145,6 +143,15 @@ public final class Checker {
         .plus(new Result(seen.size(), 0, List.of()))
         .plus(missing(ledger, accounts, seen))
         .plus(checkIndex(session, accounts, firstAccountPaid));
+  }
+
+  /** Returns the place of the column that the standard change adds, or 0. */
+  private static int taxColumn(ResultSetMetaData columns) throws SQLException {
+    int place = columns.getColumnCount();
+    while (place > 0 && !columns.getColumnName(place).equals("tax_cents")) {
+      place--;
+    }
+    return place;
   }
 
   /** A packed key's own hash code is account XOR id, which would put most rows in a few buckets. */

@@ -43,12 +43,19 @@ public final class LatencyLog implements AutoCloseable {
 
   /** What was timed. A failed request is in its own series and also in ERROR. */
   public enum Kind {
+    /** A write of a single row. */
     WRITE,
+    /** A transaction on two accounts. */
+    TRANSFER,
     READ,
     LAG,
     /** How long after its time a request was sent on a free connection: the load's own delay. */
     LATE,
-    ERROR
+    ERROR;
+
+    public boolean isWrite() {
+      return this == WRITE || this == TRANSFER;
+    }
   }
 
   /** The latencies of one kind that ended in one interval. */
@@ -69,8 +76,15 @@ public final class LatencyLog implements AutoCloseable {
       recorder.recordValue(Math.min(TimeUnit.NANOSECONDS.toMicros(nanos), LONGEST_MICROS));
     }
 
-    void recordLateness(long nanos) {
-      series(Kind.LATE).record(nanos);
+    void record(Pacer.Timing timing) {
+      if (timing.connectionWasFree()) {
+        series(Kind.LATE).record(timing.queued().toNanos());
+      }
+      if (timing.error() == null) {
+        record(timing.took().toNanos());
+      } else {
+        recordError(timing.took().toNanos(), timing.error());
+      }
     }
 
     public void recordError(long nanos, String message) {

@@ -8,8 +8,7 @@ package io.anabranch.bench.workload;
  * @param hotShard how many times each other shard's writes shard 0 gets
  */
 public record Mix(
-    int writesPerSecond,
-    int readsPerSecond,
+    double writesPerSecond,
     int connections,
     double skew,
     double crossShard,

@@ -7,7 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs requests open loop: each is due at a fixed time, and its latency counts from then, so a
@@ -18,30 +21,41 @@ public final class Pacer implements AutoCloseable {
   /** How long stopping waits for late requests before it counts the rest as errors. */
   private static final Duration GRACE = Duration.ofSeconds(60);
 
-  /** One request, on the calling thread's session. */
-  public interface Request {
+  /** Work on the calling thread's session. */
+  public interface Work {
     void run(Session session) throws SQLException;
   }
 
-  private final double nanosBetween;
-  private final Request request;
-  private final LatencyLog.Series series;
+  /** One request, and who hears how it went. */
+  record Request(Work work, Consumer<Timing> ended) {}
+
+  /**
+   * How a request went. Both times count from when it was due.
+   *
+   * @param queued until it was sent
+   * @param connectionWasFree whether a connection was waiting for it to be due
+   */
+  record Timing(
+      Duration took, Duration queued, boolean connectionWasFree, @Nullable String error) {}
+
+  private final Supplier<Request> requests;
   private final List<Session> sessions;
   private final List<Thread> threads;
   private final long start;
   private final AtomicLong next = new AtomicLong();
+  private volatile long nanosBetween;
   private volatile long stopAfter = Long.MAX_VALUE;
   private volatile boolean abandoned;
 
+  /** Repeats the same work, and enters its latencies in a series. */
   public Pacer(
-      Database database,
-      int connections,
-      double perSecond,
-      LatencyLog.Series series,
-      Request request) {
-    this.request = request;
-    this.series = series;
-    nanosBetween = 1e9 / perSecond;
+      Database database, int connections, double perSecond, LatencyLog.Series series, Work work) {
+    this(database, connections, perSecond, () -> new Request(work, series::record));
+  }
+
+  Pacer(Database database, int connections, double perSecond, Supplier<Request> requests) {
+    this.requests = requests;
+    setRate(perSecond);
     sessions = Stream.generate(() -> new Session(database)).limit(connections).toList();
     Parallel.forEach(
         sessions,
@@ -69,25 +83,33 @@ public final class Pacer implements AutoCloseable {
       if (due > stopAfter) {
         break;
       }
-      if (free) {
-        series.recordLateness(elapsed() - due);
-      }
-      try {
-        if (abandoned) {
-          throw new SQLException("the request was never sent");
-        }
-        request.run(session);
-        series.record(elapsed() - due);
-      } catch (SQLException e) {
-        series.recordError(elapsed() - due, e.getSQLState() + " " + e.getMessage());
-        session.close();
-      }
+      send(session, due, free);
     }
     session.close();
   }
 
+  private void send(Session session, long due, boolean free) {
+    Request request = requests.get();
+    Duration queued = Duration.ofNanos(elapsed() - due);
+    String error = null;
+    try {
+      if (abandoned) {
+        throw new SQLException("the request was never sent");
+      }
+      request.work().run(session);
+    } catch (SQLException e) {
+      error = e.getSQLState() + " " + e.getMessage();
+      session.close();
+    }
+    request.ended().accept(new Timing(Duration.ofNanos(elapsed() - due), queued, free, error));
+  }
+
+  void setRate(double perSecond) {
+    nanosBetween = Math.round(1e9 / perSecond);
+  }
+
   private long nextDue() {
-    return (long) (next.getAndIncrement() * nanosBetween);
+    return next.getAndAdd(nanosBetween);
   }
 
   private long elapsed() {

@@ -22,13 +22,16 @@ public final class Traffic implements AutoCloseable {
   private static final long SCATTER = 2_654_435_761L;
 
   private static final int MAX_AMOUNT_ADDED = 100;
-  private static final int READ_CONNECTION_RATIO = 4;
+  private static final int WRITES_FOR_A_READ = 4;
 
   private final Mix mix;
   private final List<Target> targets;
   private final AtomicReference<Checker.Result> surprises =
       new AtomicReference<>(Checker.Result.NONE);
-  private final List<Pacer> pacers = new ArrayList<>();
+  private final LatencyLog log;
+  private final SlowWriteLog slowWrites;
+  private final Pacer reads;
+  private final Pacer writes;
 
   /** A table, with its statements and its distribution of keys. */
   private record Target(
@@ -51,25 +54,26 @@ public final class Traffic implements AutoCloseable {
   private record Update(long key, int amount, int status, Ledger.Row row, int ticket) {}
 
   /** Starts the load. The first ledger is the large table's. */
-  public Traffic(Database database, List<Ledger> ledgers, Mix mix, LatencyLog log) {
+  public Traffic(
+      Database database, List<Ledger> ledgers, Mix mix, LatencyLog log, SlowWriteLog slowWrites) {
     this.mix = mix;
+    this.log = log;
+    this.slowWrites = slowWrites;
     targets = ledgers.stream().map(ledger -> Target.of(ledger, mix.skew())).toList();
-    if (mix.readsPerSecond() > 0) {
-      pacers.add(
-          new Pacer(
-              database,
-              Math.ceilDiv(mix.connections(), READ_CONNECTION_RATIO),
-              mix.readsPerSecond(),
-              log.series(LatencyLog.Kind.READ),
-              this::read));
-    }
-    pacers.add(
+    reads =
         new Pacer(
             database,
-            mix.connections(),
-            mix.writesPerSecond(),
-            log.series(LatencyLog.Kind.WRITE),
-            this::write));
+            Math.ceilDiv(mix.connections(), WRITES_FOR_A_READ),
+            mix.writesPerSecond() / WRITES_FOR_A_READ,
+            log.series(LatencyLog.Kind.READ),
+            this::read);
+    writes = new Pacer(database, mix.connections(), mix.writesPerSecond(), this::nextWrite);
+  }
+
+  /** Changes the rate of writes, and that of reads with it. */
+  public void setRate(double writesPerSecond) {
+    writes.setRate(writesPerSecond);
+    reads.setRate(writesPerSecond / WRITES_FOR_A_READ);
   }
 
   /**
@@ -79,21 +83,44 @@ public final class Traffic implements AutoCloseable {
     return Objects.requireNonNull(surprises.get());
   }
 
-  private void write(Session session) throws SQLException {
+  private Pacer.Request nextWrite() {
     RandomGenerator random = ThreadLocalRandom.current();
     Target target =
         (targets.size() > 1 && random.nextDouble() < Mix.SIDE_TABLES)
             ? targets.get(random.nextInt(1, targets.size()))
             : targets.getFirst();
+    long key = key(target);
     if (random.nextDouble() < mix.crossShard()) {
       // Rows are locked in key order, so these transactions cannot deadlock.
-      update(
-          session, target, LongStream.of(key(target), key(target)).distinct().sorted().toArray());
-    } else if (random.nextDouble() < Mix.INSERTS) {
-      insert(session, target);
-    } else {
-      update(session, target, key(target));
+      long[] keys = LongStream.of(key, key(target)).distinct().sorted().toArray();
+      return write(SlowWriteLog.Kind.TRANSFER, session -> update(session, target, keys), keys);
     }
+    return random.nextDouble() < Mix.INSERTS
+        ? write(SlowWriteLog.Kind.INSERT, session -> insert(session, target, key), key)
+        : write(SlowWriteLog.Kind.UPDATE, session -> update(session, target, key), key);
+  }
+
+  private Pacer.Request write(SlowWriteLog.Kind kind, Pacer.Work work, long... keys) {
+    boolean transfer = kind == SlowWriteLog.Kind.TRANSFER;
+    return new Pacer.Request(
+        work,
+        timing -> {
+          log.series(transfer ? LatencyLog.Kind.TRANSFER : LatencyLog.Kind.WRITE).record(timing);
+          if (timing.took().compareTo(SlowWriteLog.SLOW) >= 0 || timing.error() != null) {
+            slowWrites.add(
+                kind,
+                LongStream.of(keys)
+                    .map(Charge::accountOf)
+                    .mapToObj(this::shardOf)
+                    .distinct()
+                    .toList(),
+                timing);
+          }
+        });
+  }
+
+  private int shardOf(long account) {
+    return Sharding.shardOf(Type.BIGINT, account, mix.shards());
   }
 
   private long key(Target target) {
@@ -101,15 +128,14 @@ public final class Traffic implements AutoCloseable {
     while (true) {
       long row = target.ranks().sample() * SCATTER % part.rows();
       long account = part.first() + row / Charge.PER_ACCOUNT;
-      if (ThreadLocalRandom.current().nextDouble() * mix.hotShard() < 1
-          || Sharding.shardOf(Type.BIGINT, account, mix.shards()) == 0) {
+      if (ThreadLocalRandom.current().nextDouble() * mix.hotShard() < 1 || shardOf(account) == 0) {
         return Charge.key(account, (int) (row % Charge.PER_ACCOUNT) + 1);
       }
     }
   }
 
-  private void insert(Session session, Target target) throws SQLException {
-    Charge charge = Charge.of(Charge.accountOf(key(target)), target.ledger().newId());
+  private void insert(Session session, Target target, long beside) throws SQLException {
+    Charge charge = Charge.of(Charge.accountOf(beside), target.ledger().newId());
     PreparedStatement insert = charge.bind(session.prepare(target.insert()));
     Ledger.Row row = target.ledger().row(Charge.key(charge.account(), charge.id()));
     try {
@@ -190,6 +216,6 @@ public final class Traffic implements AutoCloseable {
 
   @Override
   public void close() {
-    Parallel.forEach(pacers, pacers.size(), Pacer::close);
+    Parallel.forEach(List.of(reads, writes), 2, Pacer::close);
   }
 }
