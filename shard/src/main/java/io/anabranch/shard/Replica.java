@@ -61,7 +61,7 @@ final class Replica implements ShardHost, LocalShard {
   private final Versions versions = new Versions();
   private final ShardMachine machine;
   private final DiskWatch disks;
-  private final Standings standings;
+  private final LeaderQueries leaderQueries;
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
   private final StoreFolders folders;
@@ -93,7 +93,7 @@ final class Replica implements ShardHost, LocalShard {
               task.run();
               return true;
             }));
-    this.standings = new Standings(scheduler);
+    this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(peers.size() + 1);
     this.folders = folders;
     this.store = folders.open();
@@ -161,7 +161,7 @@ final class Replica implements ShardHost, LocalShard {
 
   void startLeading(long term) {
     leader = new Leader(term, this, scans, cursors);
-    standings.startLeading(term);
+    leaderQueries.startLeading(term);
     role().startLeading();
     unfinished.changed();
   }
@@ -170,7 +170,7 @@ final class Replica implements ShardHost, LocalShard {
     Leader ending = leader;
     if (ending != null) {
       leader = null;
-      standings.stopLeading();
+      leaderQueries.stopLeading();
       ending.stop();
       role().stopLeading();
       unfinished.changed();
@@ -199,8 +199,8 @@ final class Replica implements ShardHost, LocalShard {
     return unfinished;
   }
 
-  Standings standings() {
-    return standings;
+  LeaderQueries leaderQueries() {
+    return leaderQueries;
   }
 
   Applier applier() {

@@ -123,7 +123,10 @@ public final class ShardServer implements AutoCloseable {
     Loop loop = replica.loop();
     registrations.add(
         transport.serve(
-            group, ShardRequests.Locate.class, NodeKind.ANY, (_, _) -> replica.standings().ask()));
+            group,
+            ShardRequests.Locate.class,
+            NodeKind.ANY,
+            (_, _) -> replica.leaderQueries().ask()));
     registrations.add(
         transport.serve(
             group,

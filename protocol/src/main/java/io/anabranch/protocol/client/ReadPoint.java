@@ -4,7 +4,6 @@ import static java.util.concurrent.Future.State.SUCCESS;
 
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StampRequests.Fence;
 import io.anabranch.protocol.sql.StampRequests.Fenced;
@@ -117,28 +116,9 @@ public final class ReadPoint implements AutoCloseable {
   }
 
   /**
-   * Keeps every commit that starts from now on out of this point, on all shards. Returns whether
-   * all of them had this schema then.
-   */
-  boolean fence(DatabaseClient database, Schema schema) {
-    List<Fenced> answers =
-        cluster.await(
-            cluster
-                .router()
-                .callAll(new Fence(database.id(), stamp, schema.version()), Router.PATIENCE));
-    boolean same = true;
-    for (Fenced answer : answers) {
-      if (answer.otherSchema() != null) {
-        database.learn(answer.otherSchema());
-        same = false;
-      }
-    }
-    return same;
-  }
-
-  /**
-   * Fails now, rather than at a later read, if a shard that is not read yet has another schema at
-   * this point. Each shard swaps at a stamp of its own, so the shards read so far prove nothing.
+   * Keeps every commit that starts from now on out of this point, and fails now, rather than at a
+   * later read, if a shard that is not read yet has another schema at this point. Each shard swaps
+   * at a stamp of its own, so the shards read so far prove nothing.
    */
   void requireSchema(DatabaseClient database, long schemaVersion) {
     if (stamp == ReadAt.NEWEST) {

@@ -127,16 +127,16 @@ public final class Session {
                   _ -> new ReadStamp(database.id(), schema.version(), null))
               .requireFinished(_ -> true);
       try {
-        if (point.fence(database, schema)) {
-          return new Snapshot(schema, point);
-        }
+        point.requireSchema(database, schema.version());
+        return new Snapshot(schema, point);
+      } catch (StaleSchemaException e) {
+        point.close();
       } catch (RuntimeException e) {
+        point.close();
         if (!isTooOld(e) || tries >= TRIES) {
-          point.close();
           throw e;
         }
       }
-      point.close();
     }
   }
 

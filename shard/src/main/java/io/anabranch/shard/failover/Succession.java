@@ -63,7 +63,7 @@ public final class Succession {
     long deadlineNanos = term.nanos() + HEAVY_PATIENCE.toNanos();
     return cause == HandoverCause.TROUBLE
         ? prepare(cause, deadlineNanos)
-        : Introductions.make(term).thenCompose(_ -> prepare(cause, deadlineNanos));
+        : SuccessorConnections.open(term).thenCompose(_ -> prepare(cause, deadlineNanos));
   }
 
   public void tick() {

@@ -16,7 +16,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
-import io.anabranch.shard.failover.Introductions;
+import io.anabranch.shard.failover.SuccessorConnections;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.LocalShard;
@@ -188,8 +188,9 @@ public final class LeaderEndpoints {
     serve(
         PeerRequests.Greet.class,
         shards,
-        (leader, request) -> leader.term.onLoop(Introductions.answer(shard, request)));
-    serveOnLoop(PeerRequests.Meet.class, shards, request -> Introductions.meet(shard, request));
+        (leader, request) -> leader.term.onLoop(SuccessorConnections.answer(shard, request)));
+    serveOnLoop(
+        PeerRequests.Meet.class, shards, request -> SuccessorConnections.meet(shard, request));
     serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
   }
 

@@ -40,6 +40,11 @@ public final class CountingRole implements ShardRole, Database {
 
   long position;
   long version;
+  private long mostTransactionBytes = Long.MAX_VALUE;
+
+  public void limitTransactionsTo(long bytes) {
+    mostTransactionBytes = bytes;
+  }
 
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
@@ -102,7 +107,7 @@ public final class CountingRole implements ShardRole, Database {
 
   @Override
   public long mostTransactionBytes() {
-    return Long.MAX_VALUE;
+    return mostTransactionBytes;
   }
 
   @Override

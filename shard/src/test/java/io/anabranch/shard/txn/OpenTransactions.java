@@ -16,10 +16,28 @@ public final class OpenTransactions {
   /** Begins a transaction that has locked and inserted the row with this key. */
   public static ShardTransaction writing(Transactions all, TransactionId id, String key) {
     ShardTransaction transaction = all.begin(id, DatabaseId.PRODUCTION, false);
-    transaction.startStep(1, false);
-    all.locks().acquire(transaction, lockOf(key), 1);
-    transaction.writes().put(1, new RowChange(TABLE, Bytes.utf8(key), null, Bytes.utf8("row")), 1);
+    insert(all, transaction, key, 1);
     return transaction;
+  }
+
+  /** Takes one more step, which locks and inserts a row that goes into so many trees. */
+  public static void insert(Transactions all, ShardTransaction transaction, String key, int trees) {
+    int step = transaction.step() + 1;
+    transaction.startStep(step, step > 1);
+    all.locks().acquire(transaction, lockOf(key), step);
+    transaction
+        .writes()
+        .put(step, new RowChange(TABLE, Bytes.utf8(key), null, Bytes.utf8("row")), trees);
+  }
+
+  /** Leaves a large transaction as so many rollbacks to ever later savepoints would. */
+  public static void countRollbacks(ShardTransaction transaction, int rollbacks) {
+    for (int done = 0; done < rollbacks; done++) {
+      transaction
+          .staging()
+          .describe(transaction.staging().writes().undoneAfter(transaction.step()));
+      transaction.startStep(transaction.step() + 2, true);
+    }
   }
 
   /** Returns whether the next writer of this key would start from a row that is not yet applied. */

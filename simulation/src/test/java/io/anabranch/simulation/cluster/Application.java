@@ -23,6 +23,9 @@ final class Application {
   private static final List<String> OVERTAKEN =
       List.of("its primary key changed", "were rewritten after");
 
+  private static final int CROWD = 4;
+  private static final Duration CROWD_PERIOD = Duration.ofSeconds(2);
+
   private final World world;
   private final Client client;
   private final Ledger ledger;
@@ -52,6 +55,12 @@ final class Application {
     user(this::transfer);
     user(connection -> note(connection, Ledger.PRODUCTION));
     user(this::watchSchema);
+    if (world.chance(0.4)) {
+      int hot = anyAccount();
+      for (int i = 0; i < CROWD; i++) {
+        user(connection -> crowdInto(connection, hot), 10, Duration.ofMillis(3));
+      }
+    }
     var auditor = new Auditor(world, ledger, exposure);
     // Two auditors raise the stamps under each other. With none, stamps never rise.
     for (int left = world.pick(List.of(0, 0, 1, 2)); left > 0; left--) {
@@ -104,6 +113,7 @@ final class Application {
   final class Connection {
     final int number = ++connections;
     final SqlConnection sql;
+    final boolean takesOwnLock = world.chance(0.3);
     boolean sawNewSchema;
 
     Connection(SqlConnection sql) {
@@ -142,30 +152,52 @@ final class Application {
             }));
   }
 
-  /** Two accounts or three, since commits on two shards and on more take different paths. */
-  private Map<Integer, Integer> amounts() {
+  /** Two accounts or three, so that a commit has one other shard to ask about, or several. */
+  private Map<Integer, Integer> amounts(int payer) {
     int payees = world.chance(0.4) ? 2 : 1;
     int amount = 1 + world.random().nextInt(100);
-    var amounts = new TreeMap<>(Map.of(anyAccount(), -amount * payees));
+    var amounts = new TreeMap<>(Map.of(payer, -amount * payees));
     while (amounts.size() <= payees) {
       amounts.putIfAbsent(anyAccount(), amount);
     }
     return amounts;
   }
 
+  /** Several clients start at one moment, so that they queue for the account. */
+  private void crowdInto(Connection connection, int hot) {
+    long period = CROWD_PERIOD.toNanos();
+    connection.sql.scheduler().sleep(Duration.ofNanos(period - world.nanos() % period));
+    transfer(connection, hot);
+    transfer(connection, hot);
+  }
+
   private void transfer(Connection connection) {
-    Transfer transfer = ledger.begin(connection.number, Ledger.PRODUCTION, amounts());
+    transfer(connection, anyAccount());
+  }
+
+  private void transfer(Connection connection, int payer) {
+    Transfer transfer = ledger.begin(connection.number, Ledger.PRODUCTION, amounts(payer));
     transfer.outcome = Outcome.FAILED;
     try {
       connection.sql.run("BEGIN");
+      if (connection.takesOwnLock) {
+        var taken =
+            connection.sql.run("SELECT pg_try_advisory_xact_lock(%d)".formatted(connection.number));
+        world.check(
+            taken.equals(List.of(List.of("t"))), "an acknowledged commit holds no lock", taken);
+      }
       transfer.amounts.forEach((account, change) -> {
         connection.sql.run(
             "UPDATE accounts SET balance = balance + %d WHERE id = %d".formatted(change, account));
+        if (world.chance(0.15)) {
+          ledger.readUnderLock(connection.sql, transfer, account, anyAccount());
+        }
         connection.sql.run(insert(transfer, account));
         if (world.chance(0.05)) {
           connection.idle(Duration.ofSeconds(1));
         }
       });
+
       commit(connection, transfer, "COMMIT");
     } catch (SqlConnection.Failure e) {
       world.check(
@@ -231,7 +263,21 @@ final class Application {
     }
     transfer.outcome = Outcome.COMMITTED;
     transfer.acknowledgedAt = world.nanos();
+    if (world.chance(0.3)) {
+      // Asking for positions waits for them, and the next statement must do without that too.
+      return;
+    }
+    Map<Integer, Long> later =
+        transfer.database.equals(Ledger.PRODUCTION) && world.chance(0.2)
+            ? Ledger.positions(connection.sql, "anabranch_positions")
+            : Map.of();
     transfer.positions.putAll(Ledger.positions(connection.sql, "anabranch_last_commit"));
+    later.forEach((shard, position) ->
+        world.check(
+            transfer.positions.getOrDefault(shard, 0L) <= position,
+            "production's positions cover every acknowledged commit",
+            transfer,
+            later));
   }
 
   /** The merge adds a column to each table, so the width of a row tells which schema gave it. */

@@ -34,6 +34,7 @@ class ClusterSimulationTest {
         "cross-shard commit",
         "large commit",
         "read of several shards",
+        "read under a lock",
         "subqueries",
         "moving row",
         "repeatable read",

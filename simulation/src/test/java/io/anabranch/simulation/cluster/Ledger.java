@@ -164,6 +164,26 @@ final class Ledger {
     return amounts;
   }
 
+  /**
+   * Checks that a transaction which has just locked an account sees all that its earlier holders
+   * wrote for another. The other is read first, since reading the locked one might wait for them.
+   */
+  void readUnderLock(SqlConnection connection, Transfer own, int locked, int other) {
+    var elsewhere = entries(PRODUCTION, connection, " WHERE account = " + other);
+    for (int id : entries(PRODUCTION, connection, " WHERE account = " + locked).keySet()) {
+      Transfer earlier = transfers.get(id - 1);
+      world.check(
+          id == own.id
+              || earlier.amounts.size() == 1
+              || !earlier.amounts.containsKey(other)
+              || elsewhere.containsKey(id),
+          "the holder of a lock sees all that its earlier holders wrote",
+          own,
+          earlier);
+    }
+    world.count("read under a lock");
+  }
+
   private Map<Integer, Map<Integer, Integer>> entries(
       String database, SqlConnection connection, String where) {
     var amounts = new TreeMap<Integer, Map<Integer, Integer>>();

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
  * Answers those who look for the leader. A replica that does not lead keeps them waiting a little,
  * so that they hear the moment it does. Any thread may ask.
  */
-final class Standings {
+final class LeaderQueries {
   private static final Duration LONGEST_WAIT = Duration.ofMillis(500);
   private static final Standing FOLLOWING = new Standing(false, 0);
 
@@ -17,7 +17,7 @@ final class Standings {
   private Standing present = FOLLOWING;
   private CompletableFuture<Standing> next = CompletableFuture.completedFuture(FOLLOWING);
 
-  Standings(Scheduler scheduler) {
+  LeaderQueries(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 

@@ -17,13 +17,13 @@ import java.util.stream.Stream;
  * directions. Otherwise the first commits after a handover would hold their locks while they find
  * the way and, in the branch cluster, through TLS handshakes.
  */
-public final class Introductions {
+public final class SuccessorConnections {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private Introductions() {}
+  private SuccessorConnections() {}
 
   /** On the leader. It is only for speed, so it never fails. */
-  static CompletableFuture<Void> make(Term term) {
+  static CompletableFuture<Void> open(Term term) {
     LocalShard shard = term.shard();
     var request = new Meet(term.partners());
     return request.shards().isEmpty()
