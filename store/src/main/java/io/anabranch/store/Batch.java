@@ -44,6 +44,12 @@ public interface Batch {
    */
   void reshape(Forest forest);
 
+  /**
+   * Vouches that a derived tree which this batch's reshape adds has no entry and no misfit, so that
+   * it is complete without a build.
+   */
+  void vouchEmpty(TreeId tree);
+
   /** Makes the batch visible. It is durable once {@link Store#durableIndex} reaches the index. */
   void commit(long appliedIndex);
 }

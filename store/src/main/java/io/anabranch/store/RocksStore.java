@@ -49,6 +49,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final Ledger ledger;
   private final Builder builder;
   private final Sweeper sweeper;
+  private final Purger purger;
   private final AtomicLong donorCount = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicBoolean flushing = new AtomicBoolean();
@@ -72,6 +73,7 @@ final class RocksStore implements Store, Ledger.Listener {
     builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
+    purger = new Purger(rocks, ledger, loop, storage.workers());
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -159,6 +161,7 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public void reshaped(boolean leftGarbage) {
     builder.reconcile();
+    purger.request();
     startDeferredBuildsAfter(BETWEEN_STARTS);
     if (leftGarbage) {
       sweeper.request();
@@ -234,7 +237,10 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public boolean settled() {
-    return ledger.shape().builds().isEmpty() && !sweeper.busy() && !rocks.holdsTrash();
+    return ledger.shape().builds().isEmpty()
+        && !sweeper.busy()
+        && !purger.busy()
+        && !rocks.holdsTrash();
   }
 
   @Override
@@ -396,6 +402,7 @@ final class RocksStore implements Store, Ledger.Listener {
       return;
     }
     builder.stop();
+    purger.stop();
 
     rocks.close();
 

@@ -3,9 +3,12 @@ package io.anabranch.store;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.Slots;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +16,22 @@ import org.jspecify.annotations.Nullable;
  * function of its source, which the store builds and then keeps current in the source's own batch.
  */
 public sealed interface TreeDef {
-  /** Rows that callers write. */
+  /**
+   * Rows that callers write. A root that is given another layout keeps its stored rows, and its
+   * columns are matched by id. The values of a column that is left out are purged in the
+   * background.
+   *
+   * @param added what the rows have in each column that the root lacked until then
+   * @param kept columns that only derived trees see, and that a later layout can show again
+   */
   @WireTag(0x215b2e)
-  record Root(Layout layout) implements TreeDef {}
+  record Root(
+      Layout layout, @Nullable Map<ColumnId, Expr.Constant> added, @Nullable List<Slots.Kept> kept)
+      implements TreeDef {
+    public Root(Layout layout) {
+      this(layout, null, null);
+    }
+  }
 
   /** A tree computed from another. */
   sealed interface Derived extends TreeDef {

@@ -16,7 +16,10 @@ public interface TreeReader {
   /** Returns the number of entries, in constant time. */
   long count();
 
-  /** Returns an order-free hash of all entries, in constant time. */
+  /**
+   * Returns an order-free hash of all entries, in constant time. Replicas agree on that of a built
+   * tree. That of a root also covers dropped values, which each replica purges in its own time.
+   */
   long digest();
 
   /** Returns the number of misfits, in constant time. */

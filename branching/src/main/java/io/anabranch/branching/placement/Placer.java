@@ -1,6 +1,7 @@
 package io.anabranch.branching.placement;
 
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Expr;
@@ -11,7 +12,6 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.type.Type;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -107,7 +107,8 @@ public final class Placer {
     Map<ColumnId, Expr> values = mapping.valuesById();
     List<Placement.Guard> guards = new ArrayList<>();
     for (Column column : target.columns()) {
-      if (column.notNull() && !neverNull(Objects.requireNonNull(values.get(column.id())), source)) {
+      if (column.notNull()
+          && !Conversions.neverNull(Objects.requireNonNull(values.get(column.id())), source)) {
         Expr condition =
             new Expr.Not(new Expr.IsNull(new Expr.ColumnRef(column.type(), column.id())));
         guards.add(
@@ -130,18 +131,5 @@ public final class Placer {
       }
     }
     return new Placement(rows, indexes, guards);
-  }
-
-  private static boolean neverNull(Expr value, Table source) {
-    return switch (value) {
-      case Expr.Constant constant -> constant.value() != null;
-      case Expr.ColumnRef reference ->
-          source.columns().stream()
-              .anyMatch(column -> column.id().equals(reference.column()) && column.notNull());
-      case Expr.Cast cast ->
-          cast.operand().type().kind() != Type.Kind.JSONB && neverNull(cast.operand(), source);
-      case Expr.ExactCast cast -> neverNull(cast.operand(), source);
-      default -> false;
-    };
   }
 }

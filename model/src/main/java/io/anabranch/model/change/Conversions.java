@@ -6,6 +6,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.Type;
@@ -52,6 +53,20 @@ public final class Conversions {
     return value instanceof Expr.Cast cast && widens(cast.operand().type(), cast.type())
         ? unwidened(cast.operand())
         : value;
+  }
+
+  /** Returns whether a value is known not to be NULL in any row of a table. */
+  public static boolean neverNull(Expr value, Table source) {
+    return switch (value) {
+      case Expr.Constant constant -> constant.value() != null;
+      case Expr.ColumnRef reference ->
+          source.columns().stream()
+              .anyMatch(column -> column.id().equals(reference.column()) && column.notNull());
+      case Expr.Cast cast ->
+          cast.operand().type().kind() != Type.Kind.JSONB && neverNull(cast.operand(), source);
+      case Expr.ExactCast cast -> neverNull(cast.operand(), source);
+      default -> false;
+    };
   }
 
   /** Returns whether a pinned value is the same in every row, and can be computed. */

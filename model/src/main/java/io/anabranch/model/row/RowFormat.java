@@ -38,6 +38,35 @@ public final class RowFormat {
     }
   }
 
+  /**
+   * Finds where each of a row's fields starts, and last where they end, until the array is full.
+   * Returns how many it found, which must be at least so many.
+   */
+  static int split(byte[] row, int from, int length, int least, int[] starts) {
+    if (length == 0 || row[from] != VERSION) {
+      throw RowView.corrupt(RowView.UNKNOWN_FORMAT);
+    }
+    int end = from + length;
+    int at = from + 1;
+    int field = 0;
+    for (; field < starts.length - 1 && at < end; field++) {
+      starts[field] = at;
+      int header = row[at++];
+      if (header < 0) {
+        header &= 0x7F;
+        for (int shift = 7; row[at - 1] < 0 && at < end; shift += 7) {
+          header |= (row[at++] & 0x7F) << shift;
+        }
+      }
+      at += Math.max(header - 1, 0);
+    }
+    if (field < least || at > end) {
+      throw RowView.corrupt(RowView.MISMATCH);
+    }
+    starts[field] = at;
+    return field;
+  }
+
   private static void putStored(byte[] stored, Buffer out) {
     int header = stored.length + 1;
     for (; header > 0x7F; header >>>= 7) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of one stored row after another where they lie, for one thread. */
 public final class RowView {
-  private static final String MISMATCH = "does not match its layout";
+  static final String MISMATCH = "does not match its layout";
+  static final String UNKNOWN_FORMAT = "is in an unknown format";
 
   /** Where each field's header starts, and last where the row ends. */
   private final int[] starts;
@@ -47,7 +48,7 @@ public final class RowView {
   public int wrapFirst(int fields, byte[] row, int from, int length) {
     int end = from + length;
     if (length == 0 || row[from] != RowFormat.VERSION) {
-      throw corrupt("is in an unknown format");
+      throw corrupt(UNKNOWN_FORMAT);
     }
     int[] starts = this.starts;
     int[] lengths = this.lengths;
@@ -84,7 +85,7 @@ public final class RowView {
     return at + Math.max(header - 1, 0);
   }
 
-  private static SqlException corrupt(String how) {
+  static SqlException corrupt(String how) {
     return new SqlException(SqlState.DATA_CORRUPTED, "a stored row " + how);
   }
 

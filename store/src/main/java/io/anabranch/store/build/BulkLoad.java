@@ -144,9 +144,7 @@ final class BulkLoad {
     try (View view = runner.view();
         Task task = new Task(buildFolder, name, build.members().size(), runner.pacer());
         MergeScan scan = build.input().over(live, view, range)) {
-      return task.run(
-          scan,
-          part.counting(new Pipeline(build, task).childrenOf(build.source(), build.layout())));
+      return task.run(scan, part.counting(new Pipeline(build, task).source()));
     } finally {
       links.forEach(link -> Folders.delete(buildFolder.file(link.name())));
     }

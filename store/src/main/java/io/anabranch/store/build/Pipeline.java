@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.SlotCodec;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
@@ -31,8 +32,26 @@ final class Pipeline {
     this.task = task;
   }
 
+  /** Returns the sink that takes the source's stored rows, in key order, to the members. */
+  Sink source() {
+    Sink members = childrenOf(build.source(), build.layoutWithKept());
+    if (build.slots() == null) {
+      return members;
+    }
+    SlotCodec codec = SlotCodec.of(build.slots());
+    Outlet out = new Outlet(members);
+    return rows -> {
+      byte[] data = rows.data();
+      for (int i = 0; i < rows.count(); i++) {
+        Bytes row = codec.withKept(data, rows.split(i), rows.start(i + 1) - rows.split(i));
+        out.add(data, rows.start(i), rows.keyLength(i), row.array(), 0, row.length());
+      }
+      out.flush();
+    };
+  }
+
   /** Returns the sink that takes a tree's rows, in key order, to the members derived from it. */
-  Sink childrenOf(TreeId parent, Layout layout) {
+  private Sink childrenOf(TreeId parent, Layout layout) {
     Sink[] sinks =
         build.childrenOf(parent).stream()
             .map(member -> member(member, layout))
@@ -46,14 +65,14 @@ final class Pipeline {
 
   private Sink member(Build.Member member, Layout source) {
     return switch (member.definition()) {
-      case TreeDef.Rows rows -> rows(member, rows);
+      case TreeDef.Rows rows -> rows(member, rows, source);
       case TreeDef.Entries entries -> entries(member, entries, source);
       case TreeDef.Rule rule -> rule(member, new RuleTest(rule, source));
     };
   }
 
-  private Sink rows(Build.Member member, TreeDef.Rows definition) {
-    Translator translator = new Translator(definition.mapping());
+  private Sink rows(Build.Member member, TreeDef.Rows definition, Layout source) {
+    Translator translator = new Translator(definition.mapping().reading(source));
     Outlet misfits = misfits(member);
     boolean keepsKey = Translator.keepsKey(definition.mapping());
     Outlet out =

@@ -208,8 +208,7 @@ public final class Rehearsal implements AutoCloseable {
     try (View view = runner.view();
         Task task = new Task(buildFolder, "built", build.members().size(), runner.pacer());
         MergeScan scan = INPUT.over(live, view, range)) {
-      return task.run(
-          scan, meter.part().counting(new Pipeline(build, task).childrenOf(SOURCE, LAYOUT)));
+      return task.run(scan, meter.part().counting(new Pipeline(build, task).source()));
     }
   }
 
@@ -251,7 +250,8 @@ public final class Rehearsal implements AutoCloseable {
             new Build.Member(new TreeId(3), new TreeDef.Entries(SHADOW, null, parts, null, false))),
         space(2),
         Map.of(),
-        false);
+        false,
+        null);
   }
 
   private static Space space(int number) {

@@ -3,6 +3,7 @@ package io.anabranch.store.rocks;
 import com.google.common.base.Preconditions;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
+import io.anabranch.model.row.KeyRange;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ public final class Families {
   private final Rocks.Use use;
   private final Map<Long, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
   private final Set<Long> reserved = ConcurrentHashMap.newKeySet();
+  private final LiveCompactions compactions = new LiveCompactions();
   private final AtomicLong next;
 
   Families(Rocks rocks, Tuning tuning, Rocks.Use use, Map<Long, ColumnFamilyHandle> opened) {
@@ -145,7 +147,11 @@ public final class Families {
     ColumnFamilyHandle create(ColumnFamilyDescriptor descriptor) throws RocksDBException;
   }
 
-  private synchronized long add(long family, Creation creation) throws RocksDBException {
+  private long add(long family, Creation creation) {
+    return compactions.excluding(rocks.throttle(), () -> addNow(family, creation));
+  }
+
+  private synchronized long addNow(long family, Creation creation) throws RocksDBException {
     ColumnFamilyHandle handle =
         creation.create(
             new ColumnFamilyDescriptor(name(family), tuning.familyOptions(family, use)));
@@ -168,14 +174,30 @@ public final class Families {
   }
 
   public void drop(long family) {
-    rocks.run(db -> {
-      synchronized (this) {
-        ColumnFamilyHandle handle = handle(family);
-        db.dropColumnFamily(handle);
-        handles.remove(family);
-        handle.close();
-      }
-    });
+    rocks.run(db -> compactions.excluding(rocks.throttle(), () -> dropNow(db, family)));
+  }
+
+  private synchronized boolean dropNow(RocksDB db, long family) throws RocksDBException {
+    ColumnFamilyHandle handle = handle(family);
+    db.dropColumnFamily(handle);
+    handles.remove(family);
+    handle.close();
+    return true;
+  }
+
+  /**
+   * Rewrites a range's files without the values that were replaced. Returns false if it gave way to
+   * other work, and must be repeated. Blocks.
+   */
+  public boolean compact(Space space, KeyRange range) {
+    return rocks.repeatable()
+        || rocks.call(db ->
+            compactions.run(options -> {
+              ColumnFamilyHandle handle = handles.get(space.family());
+              if (handle != null) {
+                db.compactRange(handle, space.lowerBound(range), space.upperBound(range), options);
+              }
+            }));
   }
 
   /** Keeps the number of open files in proportion to their bytes. Only for the sweeper. */

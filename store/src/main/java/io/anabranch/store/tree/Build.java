@@ -1,11 +1,13 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Space;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of one pass over a source, which makes one or more trees.
@@ -17,6 +19,7 @@ import java.util.Map;
  * @param members the trees derived from the source, each followed by its own new children
  * @param consumed an empty space, whose tally counts the source rows that the members reflect
  * @param spaces where the members are, once that is known
+ * @param slots where the source has its columns, if it was altered in place
  */
 public record Build(
     long id,
@@ -26,7 +29,8 @@ public record Build(
     List<Member> members,
     Space consumed,
     Map<TreeId, Spaces> spaces,
-    boolean loaded) {
+    boolean loaded,
+    @Nullable Slots slots) {
   /** One tree being built. */
   public record Member(TreeId id, TreeDef.Derived definition) {}
 
@@ -35,11 +39,16 @@ public record Build(
     return members.getFirst().definition().at() == null;
   }
 
+  /** Returns the layout in which the members get the source's rows. */
+  public Layout layoutWithKept() {
+    return slots == null ? layout : slots.withKept(layout);
+  }
+
   public List<Member> childrenOf(TreeId parent) {
     return members.stream().filter(member -> member.definition().source().equals(parent)).toList();
   }
 
   Build with(Map<TreeId, Spaces> spaces, boolean loaded) {
-    return new Build(id, source, layout, input, members, consumed, spaces, loaded);
+    return new Build(id, source, layout, input, members, consumed, spaces, loaded, slots);
   }
 }

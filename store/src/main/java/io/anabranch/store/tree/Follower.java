@@ -1,6 +1,8 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.SlotCodec;
+import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.rocks.Span;
@@ -17,6 +19,20 @@ interface Follower {
         follower.follow(writer, key, before, after);
       }
     };
+  }
+
+  /** Returns what takes rows as they are stored, for one that wants them in their layout. */
+  static Follower ofStored(@Nullable Slots slots, Follower follower) {
+    if (slots == null) {
+      return follower;
+    }
+    SlotCodec codec = SlotCodec.of(slots);
+    return (writer, key, before, after) ->
+        follower.follow(
+            writer,
+            key,
+            before == null ? null : codec.withKept(before),
+            after == null ? null : codec.withKept(after));
   }
 
   /**
@@ -40,8 +56,9 @@ interface Follower {
       Follower children) {
     return switch (definition) {
       case TreeDef.Rows rows when spaces.form() == Spaces.Form.REKEYED_ROWS ->
-          new RekeyedRowsFollower(rows, spaces, children);
-      case TreeDef.Rows rows -> new RowsFollower(rows, spaces, redefined, children);
+          new RekeyedRowsFollower(rows.mapping().reading(source), spaces, children);
+      case TreeDef.Rows rows ->
+          new RowsFollower(rows.mapping().reading(source), spaces, redefined, children);
       case TreeDef.Entries entries -> new IndexFollower(entries, source, spaces);
       case TreeDef.Rule rule -> {
         RuleTest test = new RuleTest(rule, source);

@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
@@ -22,29 +23,34 @@ final class Followers {
     this.shape = shape;
   }
 
-  /** Returns everything that must hear of a change to a complete tree. */
+  /** Returns everything that must hear of a change to a complete tree's stored rows. */
   Follower of(TreeId source) {
     Follower known = ofTree.get(source);
     if (known != null) {
       return known;
     }
     List<Follower> followers = new ArrayList<>();
+    List<Follower> complete = new ArrayList<>();
     Set<Long> builds = new HashSet<>();
+    Slots slots = shape.complete(source).slots();
     for (TreeId id : shape.childrenOf(source)) {
       Tree child = Objects.requireNonNull(shape.tree(id));
       Build build = shape.buildOf(id);
       if (child.spaces() != null) {
         Layout layout = Objects.requireNonNull(Objects.requireNonNull(shape.tree(source)).layout());
-        followers.add(
+        complete.add(
             Follower.of(
                 (TreeDef.Derived) child.definition(),
-                layout,
+                slots == null ? layout : slots.withKept(layout),
                 child.spaces(),
                 child.redefined(),
                 of(id)));
       } else if (build != null && build.loaded() && builds.add(build.id())) {
         followers.add(unlessPending(build));
       }
+    }
+    if (!complete.isEmpty()) {
+      followers.add(Follower.ofStored(slots, Follower.all(complete)));
     }
     Follower all = Follower.all(followers);
     ofTree.put(source, all);
@@ -69,7 +75,8 @@ final class Followers {
                 List.of(
                     (writer, key, before, after) ->
                         writer.count(build.consumed(), key, before, after),
-                    members(build, build.source(), build.layout()))));
+                    Follower.ofStored(
+                        build.slots(), members(build, build.source(), build.layoutWithKept())))));
   }
 
   private static Follower members(Build build, TreeId parent, Layout layout) {

@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeId;
 import java.util.List;
@@ -10,7 +11,12 @@ import org.jspecify.annotations.Nullable;
 public record Freeze(Map<TreeId, Held> trees) {
   /** One tree as it was. */
   public record Held(
-      Spaces.Form form, @Nullable Layout layout, Frozen entries, Frozen misfits, Frozen claims) {
+      Spaces.Form form,
+      @Nullable Layout layout,
+      Frozen entries,
+      Frozen misfits,
+      Frozen claims,
+      @Nullable Slots slots) {
     List<Frozen> all() {
       return List.of(entries, misfits, claims);
     }

@@ -3,6 +3,7 @@ package io.anabranch.store.tree;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.SlotCodec;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.TreeDef;
@@ -13,6 +14,7 @@ import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.View;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -171,6 +173,25 @@ public final class Ledger {
     }
   }
 
+  /**
+   * Takes the dropped values out of a few rows of a tree that {@link Shape#canPurge}. No row
+   * changes for its readers or followers. Returns the key to go on from, or null at the end.
+   */
+  public @Nullable Bytes purge(TreeId tree, KeyRange range, BooleanSupplier goOn) {
+    Spaces spaces = shape.complete(tree);
+    SlotCodec codec = SlotCodec.of(Objects.requireNonNull(spaces.slots()));
+    try (View view = rocks.view();
+        Scan scan = view.scan(spaces.entries(), range, SpaceScan.Order.FORWARD)) {
+      return slice(
+          scan, goOn, (key, row) -> writer.change(spaces.entries(), key, row, codec.purged(row)));
+    }
+  }
+
+  /** Records that no row before a key, or for null no row at all, holds a dropped value. */
+  public void purged(TreeId tree, @Nullable Bytes to) {
+    edit(editor -> editor.purged(tree, to));
+  }
+
   private @Nullable Bytes slice(Scan scan, BooleanSupplier goOn, BiConsumer<Bytes, Bytes> action) {
     Step step = begin();
     try {
@@ -226,6 +247,7 @@ public final class Ledger {
   /** One atomic step: a caller's batch, or a piece of a build. */
   public final class Step implements Batch {
 
+    private final List<TreeId> empty = new ArrayList<>();
     private ChangeLog log = header.log();
     private @Nullable Consumer<ShapeEditor> edit;
 
@@ -235,7 +257,7 @@ public final class Ledger {
 
     @Override
     public @Nullable Bytes get(TreeId root, Bytes key) {
-      return writer.get(entriesOf(root), key);
+      return writer.row(spacesOf(root), key);
     }
 
     @Override
@@ -243,18 +265,16 @@ public final class Ledger {
       if (edit != null) {
         throw new IllegalStateException("no row may be written after a reshape");
       }
-      if (writer.change(entriesOf(root), key, before, after)) {
-        followers.of(root).follow(writer, key, before, after);
-      }
+      writer.changeRow(spacesOf(root), key, before, after, followers.of(root));
     }
 
-    private Space entriesOf(TreeId root) {
+    private Spaces spacesOf(TreeId root) {
       requireOpen();
       Tree tree = shape.tree(root);
       if (tree == null || !(tree.definition() instanceof TreeDef.Root)) {
         throw new IllegalArgumentException(root + " is not a root");
       }
-      return Objects.requireNonNull(tree.spaces()).entries();
+      return Objects.requireNonNull(tree.spaces());
     }
 
     @Override
@@ -297,7 +317,12 @@ public final class Ledger {
 
     @Override
     public void reshape(Forest forest) {
-      edit = editor -> editor.reshape(forest, staging);
+      edit = editor -> editor.reshape(forest, staging, empty);
+    }
+
+    @Override
+    public void vouchEmpty(TreeId tree) {
+      empty.add(tree);
     }
 
     private Build commit(Build changed) {

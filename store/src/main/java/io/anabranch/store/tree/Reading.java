@@ -3,6 +3,8 @@ package io.anabranch.store.tree;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.row.SlotCodec;
+import io.anabranch.model.row.Slots;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.ScratchReader;
 import io.anabranch.store.Snapshot;
@@ -13,6 +15,7 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +45,16 @@ public final class Reading implements Snapshot {
       Spaces spaces = shape.complete(id);
       return new StoredTree(
           spaces.form(),
-          new Live(spaces.entries()),
+          new Live(spaces.entries(), spaces.slots()),
           new Live(spaces.misfits()),
           new Live(spaces.claims()));
     }
     Freeze.Held held = shape.held(id, at);
     return new StoredTree(
-        held.form(), new Past(held.entries()), new Past(held.misfits()), new Past(held.claims()));
+        held.form(),
+        new Past(held.entries(), held.slots()),
+        new Past(held.misfits(), null),
+        new Past(held.claims(), null));
   }
 
   @Override
@@ -84,29 +90,44 @@ public final class Reading implements Snapshot {
     return view == null ? rocks.get(space, key) : view.get(space, key);
   }
 
-  private RowCursor cursor(java.util.function.Function<View, Scan> open) {
+  private RowCursor cursor(
+      java.util.function.Function<View, Scan> open, @Nullable SlotCodec codec) {
     if (view != null) {
-      return new Cursor(open.apply(view), null);
+      return new Cursor(open.apply(view), null, codec);
     }
     View own = rocks.view();
-    return new Cursor(open.apply(own), own);
+    return new Cursor(open.apply(own), own, codec);
+  }
+
+  private static @Nullable SlotCodec codec(@Nullable Slots slots) {
+    return slots == null ? null : SlotCodec.of(slots);
+  }
+
+  private static @Nullable Bytes shown(@Nullable Bytes stored, @Nullable SlotCodec codec) {
+    return stored == null || codec == null ? stored : codec.shown(stored);
   }
 
   private final class Live implements StoredTree.Part, ScratchReader {
     private final Space space;
+    private final @Nullable SlotCodec codec;
 
     Live(Space space) {
+      this(space, null);
+    }
+
+    Live(Space space, @Nullable Slots slots) {
       this.space = space;
+      codec = codec(slots);
     }
 
     @Override
     public @Nullable Bytes get(Bytes key) {
-      return read(space, key);
+      return shown(read(space, key), codec);
     }
 
     @Override
     public RowCursor scan(KeyRange range, SpaceScan.Order order) {
-      return cursor(from -> from.scan(space, range, order));
+      return cursor(from -> from.scan(space, range, order), codec);
     }
 
     @Override
@@ -122,20 +143,22 @@ public final class Reading implements Snapshot {
 
   private final class Past implements StoredTree.Part {
     private final Frozen frozen;
+    private final @Nullable SlotCodec codec;
 
-    Past(Frozen frozen) {
+    Past(Frozen frozen, @Nullable Slots slots) {
       this.frozen = frozen;
+      codec = codec(slots);
     }
 
     @Override
     public @Nullable Bytes get(Bytes key) {
       Bytes image = read(frozen.images(), key);
-      return image == null ? read(frozen.live(), key) : Frozen.valueOf(image);
+      return shown(image == null ? read(frozen.live(), key) : Frozen.valueOf(image), codec);
     }
 
     @Override
     public RowCursor scan(KeyRange range, SpaceScan.Order order) {
-      return cursor(from -> frozen.scan(from, range, order));
+      return cursor(from -> frozen.scan(from, range, order), codec);
     }
 
     @Override
@@ -144,7 +167,8 @@ public final class Reading implements Snapshot {
     }
   }
 
-  private record Cursor(Scan scan, @Nullable View own) implements RowCursor {
+  private record Cursor(Scan scan, @Nullable View own, @Nullable SlotCodec codec)
+      implements RowCursor {
     @Override
     public boolean next() {
       return scan.next();
@@ -157,7 +181,10 @@ public final class Reading implements Snapshot {
 
     @Override
     public Bytes value() {
-      return scan.value().copy();
+      Span stored = scan.value();
+      return codec == null
+          ? stored.copy()
+          : codec.shown(stored.array(), stored.from(), stored.length());
     }
 
     @Override

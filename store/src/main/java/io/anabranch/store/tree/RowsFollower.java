@@ -1,9 +1,9 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.Buffer;
-import io.anabranch.store.TreeDef;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps translated rows that have their source's keys. */
@@ -14,8 +14,8 @@ final class RowsFollower implements Follower {
   private final Follower children;
   private final Buffer row = new Buffer();
 
-  RowsFollower(TreeDef.Rows definition, Spaces spaces, boolean redefined, Follower children) {
-    translator = new Translator(definition.mapping());
+  RowsFollower(RowMapping mapping, Spaces spaces, boolean redefined, Follower children) {
+    translator = new Translator(mapping);
     this.spaces = spaces;
     this.redefined = redefined;
     this.children = children;
@@ -26,14 +26,10 @@ final class RowsFollower implements Follower {
     // Translating again is cheaper than reading, but an earlier definition may have given another
     // row.
     Bytes present =
-        redefined
-            ? writer.get(spaces.entries(), key)
-            : Attempt.of(before, this::translate).result();
+        redefined ? writer.row(spaces, key) : Attempt.of(before, this::translate).result();
     Attempt<Bytes> next = Attempt.of(after, this::translate);
     writer.replace(spaces.misfits(), key, next.misfit());
-    if (writer.change(spaces.entries(), key, present, next.result())) {
-      children.follow(writer, key, present, next.result());
-    }
+    writer.changeRow(spaces, key, present, next.result(), children);
   }
 
   private Bytes translate(Bytes source) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -48,6 +49,21 @@ public final class Shape {
   /** Returns the spaces that need the earlier value of a key that is written in this one. */
   Set<Space> imagesOf(Space space) {
     return uses.imagesOf(space);
+  }
+
+  /**
+   * Returns whether a tree holds dropped values that may go now. A freeze would keep a copy of each
+   * purged row, and a build checks the stored rows against their tally, so both put that off.
+   */
+  public boolean canPurge(TreeId id) {
+    Tree tree = trees.get(id);
+    Spaces spaces = tree == null ? null : tree.spaces();
+    return spaces != null && spaces.unpurgedFrom() != null && uses.hasOneUser(spaces.entries());
+  }
+
+  /** Returns a tree that {@link #canPurge}, if there is one. */
+  public Optional<TreeId> nextToPurge() {
+    return trees.keySet().stream().filter(this::canPurge).findFirst();
   }
 
   public Collection<Build> builds() {

@@ -1,5 +1,7 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -54,7 +56,7 @@ final class ShapeEditor {
     draft = new ShapeDraft(old);
   }
 
-  void reshape(Forest forest, Staging staging) {
+  void reshape(Forest forest, Staging staging, List<TreeId> empty) {
     for (TreeId id : old.forest().trees().keySet()) {
       if (!forest.trees().containsKey(id)) {
         draft.putTree(id, null);
@@ -62,6 +64,9 @@ final class ShapeEditor {
       }
     }
     forest.trees().forEach((id, definition) -> define(id, definition, forest, staging));
+    empty.stream()
+        .filter(id -> old.tree(id) == null && forest.trees().containsKey(id))
+        .forEach(id -> completeAsEmpty(id, tree(id).definition()));
     draft.trees().keySet().forEach(this::isCurrent);
     draft.builds().values().stream()
         .filter(build -> isObsolete(build) || restartsForNewTrees(build))
@@ -125,31 +130,56 @@ final class ShapeEditor {
     Spaces staged = staging.take(writer.writes(), id);
     if (staged != null) {
       adopted.add(id);
-      return new Tree(
-          definition, definition instanceof TreeDef.Root ? asRoot(staged) : staged, true);
     }
-    return new Tree(
-        definition,
-        definition instanceof TreeDef.Root
-            ? Spaces.allocate(definition, writer::newTreeSpace)
-            : null,
-        false);
+    if (!(definition instanceof TreeDef.Root root)) {
+      return new Tree(definition, staged, staged != null);
+    }
+    Spaces spaces = staged != null ? asRoot(staged) : Spaces.allocate(root, writer::newTreeSpace);
+    return new Tree(root, under(root, root.layout(), spaces), staged != null);
   }
 
   private Tree redefine(TreeId id, Tree present, TreeDef definition) {
-    boolean root = definition instanceof TreeDef.Root;
-    if (present.spaces() == null) {
-      if (root) {
+    Spaces spaces = present.spaces();
+    if (spaces == null) {
+      if (definition instanceof TreeDef.Root) {
         throw new IllegalStateException(id + " cannot become a root before it is complete");
       }
       return new Tree(definition, null, false);
     }
-    return new Tree(definition, root ? asRoot(present.spaces()) : present.spaces(), true);
+    Spaces next =
+        switch (definition) {
+          case TreeDef.Root root when present.definition() instanceof TreeDef.Root old ->
+              under(root, old.layout(), spaces);
+          case TreeDef.Root root -> under(root, root.layout(), asRoot(spaces));
+          case TreeDef.Rows rows when spaces.slots() != null ->
+              spaces.under(rows.mapping().to(), rows.mapping().to(), Map.of(), List.of());
+          case TreeDef.Derived _ -> spaces;
+        };
+    return new Tree(definition, next, true);
+  }
+
+  private static Spaces under(TreeDef.Root root, Layout old, Spaces spaces) {
+    return spaces.under(
+        old,
+        root.layout(),
+        Objects.requireNonNullElse(root.added(), Map.of()),
+        Objects.requireNonNullElse(root.kept(), List.of()));
   }
 
   private Spaces asRoot(Spaces spaces) {
-    Spaces.Form form = spaces.form() == Spaces.Form.INDEX ? Spaces.Form.INDEX : Spaces.Form.ROWS;
-    return new Spaces(form, spaces.entries(), writer.newTreeSpace(), writer.newTreeSpace());
+    return new Spaces(
+        spaces.form() == Spaces.Form.INDEX ? Spaces.Form.INDEX : Spaces.Form.ROWS,
+        spaces.entries(),
+        writer.newTreeSpace(),
+        writer.newTreeSpace(),
+        spaces.slots(),
+        spaces.unpurgedFrom());
+  }
+
+  void purged(TreeId id, @Nullable Bytes to) {
+    Tree tree = tree(id);
+    Spaces spaces = old.complete(id).purgedTo(Objects.requireNonNull(tree.layout()), to);
+    draft.putTree(id, new Tree(tree.definition(), spaces, tree.redefined()));
   }
 
   /**
@@ -175,7 +205,12 @@ final class ShapeEditor {
         return true;
       }
     }
-    return build.live() && !build.layout().equals(tree(build.source()).layout());
+    if (!build.live()) {
+      return false;
+    }
+    Tree source = tree(build.source());
+    return !build.layout().equals(source.layout())
+        || (source.spaces() != null && !Objects.equals(build.slots(), source.spaces().slots()));
   }
 
   /**
@@ -253,7 +288,8 @@ final class ShapeEditor {
         tree.layout(),
         frozen(spaces.entries()),
         frozen(spaces.misfits()),
-        frozen(spaces.claims()));
+        frozen(spaces.claims()),
+        spaces.slots());
   }
 
   private Frozen frozen(Space space) {
@@ -313,14 +349,18 @@ final class ShapeEditor {
     TreeDef.Derived head = members.getFirst().definition();
     Layout layout;
     Frozen input;
+    Slots slots;
     if (head.at() == null) {
       Tree source = tree(head.source());
       layout = source.layout();
-      input = frozen(Objects.requireNonNull(source.spaces()).entries());
+      Spaces spaces = Objects.requireNonNull(source.spaces());
+      input = frozen(spaces.entries());
+      slots = spaces.slots();
     } else {
       Freeze.Held source = Shape.held(draft.freezes(), head.source(), head.at());
       layout = source.layout();
       input = source.entries();
+      slots = source.slots();
     }
     if (layout == null) {
       throw new IllegalArgumentException(head.source() + " holds no rows to derive from");
@@ -328,7 +368,15 @@ final class ShapeEditor {
     Space consumed = writer.newRecordSpace();
     update(
         new Build(
-            consumed.slot(), head.source(), layout, input, members, consumed, Map.of(), false));
+            consumed.slot(),
+            head.source(),
+            layout,
+            input,
+            members,
+            consumed,
+            Map.of(),
+            false,
+            slots));
   }
 
   /** Completes at once the trees whose source is empty, then their children. */
@@ -342,11 +390,15 @@ final class ShapeEditor {
         .filter(eligible.and(this::sourceIsReadable))
         .filter(definition -> sourceTally(definition).count() == 0)
         .ifPresent(definition -> {
-          draft.putTree(
-              id, new Tree(definition, Spaces.allocate(definition, writer::newTreeSpace), false));
-          draft.putEffort(id, null);
+          completeAsEmpty(id, definition);
           draft.outline().childrenOf(id).forEach(child -> completeIfEmpty(child, eligible));
         });
+  }
+
+  private void completeAsEmpty(TreeId id, TreeDef definition) {
+    draft.putTree(
+        id, new Tree(definition, Spaces.allocate(definition, writer::newTreeSpace), false));
+    draft.putEffort(id, null);
   }
 
   /** Returns a tree if it is neither complete nor being built. */

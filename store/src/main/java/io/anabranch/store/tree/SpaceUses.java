@@ -90,6 +90,10 @@ final class SpaceUses {
     return users.keySet();
   }
 
+  boolean hasOneUser(Space space) {
+    return users.getOrDefault(space, 0) == 1;
+  }
+
   boolean contains(Space space) {
     return users.containsKey(space);
   }

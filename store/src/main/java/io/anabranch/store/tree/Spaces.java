@@ -1,12 +1,20 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.Slots;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.rocks.Space;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one tree is stored.
@@ -14,8 +22,16 @@ import java.util.function.UnaryOperator;
  * @param misfits a {@link Reason} for each source key that does not fit
  * @param claims for rows with new keys, an entry for each new key joined with a source key. Its
  *     value is empty for the row that shows, and otherwise the row that would show next.
+ * @param slots where the columns are, or null if the rows are stored in the tree's layout
+ * @param unpurgedFrom the key from which on rows may hold dropped values, or null if none does
  */
-public record Spaces(Form form, Space entries, Space misfits, Space claims) {
+public record Spaces(
+    Form form,
+    Space entries,
+    Space misfits,
+    Space claims,
+    @Nullable Slots slots,
+    @Nullable Bytes unpurgedFrom) {
   /** What the entries are. It outlasts a change of the tree's definition. */
   public enum Form {
     /** Rows under their source's keys. */
@@ -38,7 +54,7 @@ public record Spaces(Form form, Space entries, Space misfits, Space claims) {
   }
 
   public static Spaces allocate(TreeDef definition, Supplier<Space> spaces) {
-    return new Spaces(Form.of(definition), spaces.get(), spaces.get(), spaces.get());
+    return new Spaces(Form.of(definition), spaces.get(), spaces.get(), spaces.get(), null, null);
   }
 
   public List<Space> all() {
@@ -46,6 +62,32 @@ public record Spaces(Form form, Space entries, Space misfits, Space claims) {
   }
 
   public Spaces map(UnaryOperator<Space> move) {
-    return new Spaces(form, move.apply(entries), move.apply(misfits), move.apply(claims));
+    return new Spaces(
+        form, move.apply(entries), move.apply(misfits), move.apply(claims), slots, unpurgedFrom);
+  }
+
+  /** Returns the same stored rows, which had one layout, under another. */
+  Spaces under(
+      Layout old, Layout layout, Map<ColumnId, Expr.Constant> added, List<Slots.Kept> kept) {
+    Slots present = slots == null ? Slots.of(old) : slots;
+    Slots next = present.under(layout, added, kept);
+    return with(layout, next, next.dropped() > present.dropped() ? Bytes.EMPTY : unpurgedFrom);
+  }
+
+  /** Records that no row before a key, or for null no row at all, holds a dropped value. */
+  Spaces purgedTo(Layout layout, @Nullable Bytes key) {
+    Slots present = Objects.requireNonNull(slots);
+    return with(layout, key == null ? present.purged() : present, key);
+  }
+
+  private Spaces with(Layout layout, Slots next, @Nullable Bytes unpurged) {
+    return new Spaces(
+        form, entries, misfits, claims, next.equals(Slots.of(layout)) ? null : next, unpurged);
+  }
+
+  /** Returns whether the row with a key may hold values that its readers do not see. */
+  boolean mayHideValues(Bytes key) {
+    return (slots != null && !slots.kept().isEmpty())
+        || (unpurgedFrom != null && key.compareTo(unpurgedFrom) >= 0);
   }
 }

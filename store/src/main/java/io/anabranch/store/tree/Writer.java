@@ -2,6 +2,7 @@ package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.model.row.SlotCodec;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.UndoLog;
@@ -80,6 +81,31 @@ public final class Writer {
 
   @Nullable Bytes get(Space space, Bytes key) {
     return writes.get(space, key);
+  }
+
+  /** Returns a row in its tree's layout. */
+  @Nullable Bytes row(Spaces tree, Bytes key) {
+    Bytes stored = get(tree.entries(), key);
+    return stored == null || tree.slots() == null
+        ? stored
+        : SlotCodec.of(tree.slots()).shown(stored);
+  }
+
+  /** Changes a row, given in its tree's layout, and tells the followers what is stored. */
+  void changeRow(
+      Spaces tree, Bytes key, @Nullable Bytes before, @Nullable Bytes after, Follower followers) {
+    Bytes old = before;
+    Bytes next = after;
+    if (tree.slots() != null) {
+      SlotCodec codec = SlotCodec.of(tree.slots());
+      if (before != null) {
+        old = tree.mayHideValues(key) ? get(tree.entries(), key) : codec.stored(before, null);
+      }
+      next = after == null ? null : codec.stored(after, old);
+    }
+    if (change(tree.entries(), key, old, next)) {
+      followers.follow(this, key, old, next);
+    }
   }
 
   /** Changes one entry, and returns whether that made a difference. */
