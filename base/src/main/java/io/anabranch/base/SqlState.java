@@ -106,6 +106,8 @@ public enum SqlState {
   INVALID_COLUMN_DEFINITION("42611"),
   @WireTag(0x24f3bd)
   NAME_TOO_LONG("42622"),
+  @WireTag(0x6b0d52)
+  INVALID_NAME("42602"),
   @WireTag(0x12b3e7)
   DUPLICATE_COLUMN("42701"),
   @WireTag(0x45c110)

@@ -1,13 +1,17 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,7 +31,8 @@ public final class ChangeScript {
   private List<MergeResult.Change> write(Schema schema, SchemaChange change) {
     List<TableScript> altered = new ArrayList<>();
     List<Table> created = new ArrayList<>();
-    for (TableChange table : change.tables()) {
+    var types = new TypeScript(schema, change, script);
+    for (TableChange table : types.restate(change).tables()) {
       switch (table) {
         case TableChange.Dropped(Table before) ->
             script.add(
@@ -40,17 +45,37 @@ public final class ChangeScript {
     altered.forEach(TableScript::dropRules);
     Renames renames =
         new Renames(
-            Stream.of(schema, change.applyTo(schema))
-                .flatMap(each -> each.tables().stream())
-                .flatMap(ChangeScript::names));
+            Stream.concat(
+                types.names(),
+                Stream.of(schema, change.applyTo(schema))
+                    .flatMap(each -> each.tables().stream())
+                    .flatMap(ChangeScript::names)));
     altered.forEach(table -> table.addRenames(renames));
+    types.addRenames(renames);
     renames.run();
+    types.createAndAlter();
     altered.forEach(TableScript::changeColumns);
     altered.forEach(TableScript::addRules);
     created.forEach(table ->
         SqlPrinter.createTable(table)
             .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
+    types.drop();
+    comments(change.applyTo(schema), change.comments());
     return List.copyOf(script);
+  }
+
+  private void comments(Schema after, List<CommentChange> changes) {
+    Map<Long, String> texts =
+        changes.stream().collect(Collectors.toMap(CommentChange::object, CommentChange::after));
+    SchemaObject.allOf(after)
+        .forEach(object -> {
+          String text = texts.get(object.id());
+          if (text != null) {
+            script.add(
+                new MergeResult.Change(
+                    CommentMerge.name(object), SqlPrinter.comment(object, text)));
+          }
+        });
   }
 
   private static Stream<String> names(Table table) {

@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.base.SqlException;
 import java.util.Objects;
 
 /**
@@ -54,6 +55,11 @@ final class Clash extends RuntimeException {
         : new Clash(
             "The branch dropped it, but production has changed it since.",
             "Find out whether it is still in use. " + START_AGAIN);
+  }
+
+  static Clash invalid(SqlException error) {
+    return new Clash(
+        "With the edits of both sides it is not valid: " + error.getMessage() + ".", START_AGAIN);
   }
 
   static Clash addedTwice() {

@@ -44,11 +44,7 @@ final class Conflicts {
     } catch (Clash clash) {
       add(subject.get(), clash);
     } catch (SqlException invalid) {
-      add(
-          subject.get(),
-          new Clash(
-              "With the edits of both sides it is not valid: " + invalid.getMessage() + ".",
-              Clash.START_AGAIN));
+      add(subject.get(), Clash.invalid(invalid));
     }
   }
 

@@ -30,6 +30,10 @@ final class NameClashes {
 
   void findIn(Schema merged) {
     find(merged, "name ", schema -> schema.tables().stream().flatMap(NameClashes::relations));
+    find(
+        merged,
+        "type ",
+        schema -> types(schema).filter(named -> merged.findType(named.name()).isPresent()));
     for (Table table : merged.tables()) {
       find(
           merged,
@@ -76,6 +80,15 @@ final class NameClashes {
     return Stream.concat(
         Stream.of(new Named(table.name(), () -> Conflicts.describe(Optional.of(table)))),
         rules(table, Rule.OfIndex.class::isInstance));
+  }
+
+  /** In PostgreSQL each table is a type too. */
+  private static Stream<Named> types(Schema schema) {
+    return Stream.concat(
+        schema.types().stream()
+            .map(type -> new Named(type.name(), () -> SqlPrinter.createType(type))),
+        schema.tables().stream()
+            .map(table -> new Named(table.name(), () -> Conflicts.describe(Optional.of(table)))));
   }
 
   private static Stream<Named> columns(Table table) {

@@ -80,7 +80,8 @@ sealed interface Rule {
               index.parts(),
               index.predicate(),
               index.unique(),
-              index.constraint()));
+              index.constraint(),
+              index.included()));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -20,25 +21,72 @@ public final class ThreeWayMerge {
   private final Schema base;
   private final SchemaChange production;
   private final SchemaChange branch;
-  private final Conflicts conflicts = new Conflicts();
+  private final Conflicts conflicts;
   private final List<SchemaChange> forProduction = new ArrayList<>();
 
   /** What production did, by table, until the branch turns out to have touched the table too. */
   private final Map<TableId, SchemaChange> forBranch;
 
-  private ThreeWayMerge(Schema base, SchemaChange production, SchemaChange branch) {
+  /** Takes a base and changes whose tables are all in the merged versions of their types. */
+  private ThreeWayMerge(
+      Schema base, SchemaChange production, SchemaChange branch, Conflicts conflicts) {
     this.base = base;
     this.production = production;
     this.branch = branch;
+    this.conflicts = conflicts;
     this.forBranch = production.byTable();
   }
 
   /** Merges two changes, each of which starts from {@code base}. */
   public static MergeResult merge(Schema base, SchemaChange production, SchemaChange branch) {
-    return new ThreeWayMerge(base, production, branch).result();
+    var conflicts = new Conflicts();
+    Schema ours = production.applyTo(base);
+    Schema theirs = branch.applyTo(base);
+    var types = new TypeMerge(base, production, branch, conflicts);
+    TypeMerge.Restated sides = types.merge().orElse(null);
+    if (sides == null) {
+      return refused(conflicts);
+    }
+    var tables =
+        new ThreeWayMerge(
+            sides.base(), sides.production().edits(), sides.branch().edits(), conflicts);
+    tables.mergeTables();
+    SchemaChange ofTables = effective(tables.forProduction);
+    SchemaChange toMerged = sides.production().newTypes().then(ofTables);
+    Schema merged = toMerged.applyTo(ours);
+    if (conflicts.count() == 0) {
+      types.requireNoneDropped(merged);
+    }
+    new NameClashes(base, ours, theirs, conflicts).findIn(merged);
+    Map<Long, String> comments = CommentMerge.merge(base, ours, theirs, merged, conflicts);
+    if (conflicts.count() > 0) {
+      return refused(conflicts);
+    }
+    SchemaChange change = withComments(toMerged, ours, comments);
+    return new MergeResult(
+        ChangeScript.of(ours, change),
+        List.of(),
+        Warnings.about(ofTables),
+        rebuilt(change),
+        change,
+        withComments(
+            sides.branch().newTypes().then(effective(tables.forBranch.values())),
+            theirs,
+            comments));
   }
 
-  private MergeResult result() {
+  private static MergeResult refused(Conflicts conflicts) {
+    return new MergeResult(
+        List.of(), conflicts.all(), List.of(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
+  }
+
+  private static SchemaChange withComments(
+      SchemaChange change, Schema from, Map<Long, String> comments) {
+    return change.then(
+        SchemaChange.ofDefinitions(List.of(), CommentChange.between(from.comments(), comments)));
+  }
+
+  private void mergeTables() {
     for (SchemaChange edit : branch.byTable().values()) {
       TableChange theirs = edit.tables().getFirst();
       counterpart(theirs)
@@ -47,20 +95,6 @@ public final class ThreeWayMerge {
                   conflicts.attempt(() -> subject(ours, theirs), () -> mergeTable(ours, theirs)),
               () -> forProduction.add(edit));
     }
-    Schema now = production.applyTo(base);
-    SchemaChange change = effective(forProduction);
-    new NameClashes(base, now, branch.applyTo(base), conflicts).findIn(change.applyTo(now));
-    if (conflicts.count() > 0) {
-      return new MergeResult(
-          List.of(), conflicts.all(), List.of(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
-    }
-    return new MergeResult(
-        ChangeScript.of(now, change),
-        List.of(),
-        Warnings.about(change),
-        rebuilt(change),
-        change,
-        effective(forBranch.values()));
   }
 
   private Optional<TableChange> counterpart(TableChange theirs) {

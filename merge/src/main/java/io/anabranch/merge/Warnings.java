@@ -119,7 +119,8 @@ final class Warnings {
       earlier.stream()
           .filter(other ->
               other.parts().equals(index.parts())
-                  && Objects.equals(other.predicate(), index.predicate()))
+                  && Objects.equals(other.predicate(), index.predicate())
+                  && other.included().equals(index.included()))
           .findFirst()
           .ifPresent(other ->
               warnings.add(

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.DateTimes;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
@@ -11,7 +12,6 @@ import io.anabranch.model.type.Type.Kind;
 import io.anabranch.model.type.Values;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -23,11 +23,17 @@ import java.util.stream.Stream;
 public final class RandomValues {
   public static final List<Type> TYPES =
       Stream.concat(
-              Arrays.stream(Kind.values()).filter(kind -> kind != Kind.UNKNOWN).map(Type::of),
+              Type.builtIn().stream(),
               Stream.of(
                   new Type(Kind.NUMERIC, 30, 3),
                   new Type(Kind.VARCHAR, 4, -1),
                   new Type(Kind.CHAR, 3, -1),
+                  new EnumType(1, "size", List.of())
+                      .withNewLabel(0, "small")
+                      .withNewLabel(1, "large")
+                      .withNewLabel(1, "medium")
+                      .withNewLabel(0, "")
+                      .asType(),
                   new Type(Kind.TIMESTAMP, 2, -1)))
           .toList();
 
@@ -87,6 +93,7 @@ public final class RandomValues {
           }
           case UUID -> new UUID(bits(64), bits(64));
           case JSONB -> json(2);
+          case ENUM -> oneOf(type.asEnum().labels());
           case INTERVAL -> new Interval((int) bits(8), (int) bits(8), bits(45));
         };
     return Values.fit(type, value, true);

@@ -22,6 +22,7 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -79,7 +80,15 @@ final class MergeReports {
     List<String> sql =
         versions.stream()
             .map(table ->
-                table.map(found -> SqlPrinter.schema(new Schema(0, List.of(found)))).orElse(""))
+                table
+                    .map(found ->
+                        SqlPrinter.schema(
+                            new Schema(
+                                0,
+                                List.of(found),
+                                EnumVersions.usedBy(found).distinct().toList(),
+                                null)))
+                    .orElse(""))
             .toList();
     return new Diff.TableSides(
         versions.stream().flatMap(Optional::stream).findFirst().orElseThrow().name(),

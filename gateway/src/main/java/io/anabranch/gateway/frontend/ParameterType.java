@@ -3,27 +3,30 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Slots;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The type in which a client sends a parameter: one value of it, or an array. */
 record ParameterType(Type element, boolean array) {
   private static final int UNKNOWN_OID = 705;
 
-  /** Returns null if the client leaves the type to be inferred. */
+  /**
+   * Returns null if the client leaves the type to be inferred. An enum is inferred too, since the
+   * statement may outlive this version of it.
+   */
   static @Nullable ParameterType ofOid(int oid) {
-    if (oid == 0 || oid == UNKNOWN_OID) {
+    if (oid == 0 || oid == UNKNOWN_OID || oid >= EnumType.FIRST_OID) {
       return null;
     }
     return Type.ofOid(oid)
         .map(type -> new ParameterType(type, false))
         .or(() ->
-            Stream.of(Type.Kind.values())
-                .filter(kind -> arrayOid(kind) == oid)
+            Type.builtIn().stream()
+                .filter(type -> arrayOid(type.kind()) == oid)
                 .findFirst()
-                .map(kind -> new ParameterType(Type.of(kind), true)))
+                .map(type -> new ParameterType(type, true)))
         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
   }
 
@@ -48,7 +51,7 @@ record ParameterType(Type element, boolean array) {
       case BYTEA -> 1001;
       case SMALLINT -> 1005;
       case INTEGER -> 1007;
-      case TEXT, UNKNOWN -> 1009;
+      case TEXT, UNKNOWN, ENUM -> 1009;
       case CHAR -> 1014;
       case VARCHAR -> 1015;
       case BIGINT -> 1016;

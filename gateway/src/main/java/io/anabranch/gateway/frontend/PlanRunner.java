@@ -111,6 +111,7 @@ final class PlanRunner {
         plan.columns() == null ? null : portal.statement.expected(plan.columns());
     boolean reshaped = columns != null && !columns.equals(plan.columns());
     if (columns != null) {
+      columns = reshaped ? Reshaper.withEnumsAsText(columns) : columns;
       portal.resultFormats.requireFor(columns.size(), "result columns");
     }
     enter(plan, alone && !reshaped);

@@ -38,6 +38,16 @@ final class Reshaper {
 
   private Reshaper() {}
 
+  /** An enum is sent as its text, and the version that was described may lack a newer value. */
+  static List<ResultColumn> withEnumsAsText(List<ResultColumn> described) {
+    return described.stream()
+        .map(column ->
+            column.type().isEnum()
+                ? new ResultColumn(column.name(), Type.TEXT, column.origin())
+                : column)
+        .toList();
+  }
+
   static UnaryOperator<List<Object>> of(
       List<ResultColumn> now, List<ResultColumn> described, Environment environment) {
     List<Conversion> conversions =

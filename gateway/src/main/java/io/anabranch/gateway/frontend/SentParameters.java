@@ -114,7 +114,8 @@ final class SentParameters {
     if (raw == null) {
       return null;
     }
-    if (!binary) {
+    // The binary form of an enum is its text.
+    if (!binary || sentTypes.get(parameter).element().isEnum()) {
       return TextFormat.parse(wanted, Texts.fromUtf8(raw, 0, raw.length), zone);
     }
     Type sent = sentTypes.get(parameter).element();

@@ -77,7 +77,13 @@ final class SharedStatement {
   Planned plan(Session session) {
     Schema cached = session.schema();
     try {
-      return planOn(cached, session);
+      Planned plan = planOn(cached, session);
+      if (plan.namesEnums() && !plan.usesTables()) {
+        // No shard will see the statement, so none can say that the type has changed.
+        session.database().refreshSchema();
+        return planOn(session.schema(), session);
+      }
+      return plan;
     } catch (SqlException e) {
       if (e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN) {
         session.work().requireNoDdl();

@@ -8,6 +8,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
@@ -41,16 +42,21 @@ final class Catalog {
 
     /** Returns each part's column number, or 0 for an expression. */
     List<Integer> columnNumbers() {
-      return index.parts().stream()
-          .map(part ->
-              part.value() instanceof Expr.ColumnRef column
-                  ? table.position(column.column()) + 1
-                  : 0)
+      return index.parts().stream().map(part -> columnNumber(part.value())).toList();
+    }
+
+    int columnNumber(Expr value) {
+      return value instanceof Expr.ColumnRef column ? table.position(column.column()) + 1 : 0;
+    }
+
+    /** Returns the parts, and then the columns of INCLUDE. */
+    List<Expr> attributes() {
+      return Stream.concat(index.parts().stream().map(Index.Part::value), index.included().stream())
           .toList();
     }
 
     String part(int position) {
-      return SqlPrinter.expression(index.parts().get(position).value(), table);
+      return SqlPrinter.expression(attributes().get(position), table);
     }
   }
 
@@ -93,7 +99,7 @@ final class Catalog {
   }
 
   final Session session;
-  private final Supplier<List<Table>> tables;
+  private final Supplier<Schema> schema;
   private final Supplier<Map<Long, Rel>> relations =
       Suppliers.memoize(() ->
           byOid(
@@ -106,7 +112,7 @@ final class Catalog {
 
   private Catalog(Session session) {
     this.session = session;
-    this.tables = Suppliers.memoize(() -> session.work().visibleSchema().tables());
+    this.schema = Suppliers.memoize(() -> session.work().visibleSchema());
   }
 
   static Catalog of(Execution execution) {
@@ -118,8 +124,12 @@ final class Catalog {
     return table.name() + "_" + column.name() + "_seq";
   }
 
+  Schema schema() {
+    return schema.get();
+  }
+
   List<Table> tables() {
-    return tables.get();
+    return schema().tables();
   }
 
   List<Rel> relations() {
@@ -164,14 +174,14 @@ final class Catalog {
           List<Column> columns =
               relation.key() == null
                   ? relation.table().columns()
-                  : relation.key().index().parts().stream()
+                  : relation.key().attributes().stream()
                       .map(part ->
                           new Column(
                               new ColumnId(0),
-                              part.value() instanceof Expr.ColumnRef column
+                              part instanceof Expr.ColumnRef column
                                   ? relation.table().column(column.column()).name()
                                   : "expr",
-                              part.value().type(),
+                              part.type(),
                               false,
                               null,
                               null,
@@ -195,8 +205,9 @@ final class Catalog {
               kind,
               key.columnNumbers(),
               IntStream.range(0, key.index().parts().size())
-                  .mapToObj(key::part)
-                  .collect(Collectors.joining(", ", kind + " (", ")")));
+                      .mapToObj(key::part)
+                      .collect(Collectors.joining(", ", kind + " (", ")"))
+                  + SqlPrinter.included(key.table(), key.index()));
         });
   }
 

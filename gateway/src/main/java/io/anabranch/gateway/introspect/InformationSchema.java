@@ -62,7 +62,9 @@ final class InformationSchema {
             "column_default",
             row -> column.apply(row).generated() == null ? row.object().definition() : null)
         .text("is_nullable", row -> yesOrNo(!column.apply(row).notNull()))
-        .text("data_type", row -> type.apply(row).kind().sqlName())
+        .text(
+            "data_type",
+            row -> type.apply(row).isEnum() ? "USER-DEFINED" : type.apply(row).kind().sqlName())
         .number(
             "character_maximum_length",
             row -> type.apply(row).isText() ? given(type.apply(row).length()) : null)
@@ -80,8 +82,13 @@ final class InformationSchema {
         .number("datetime_precision", row -> timePrecision(type.apply(row)))
         .nulls("interval_type collation_name domain_name")
         .text("udt_catalog", In::database)
-        .fixed("udt_schema", "pg_catalog")
-        .text("udt_name", row -> type.apply(row).kind().catalogName())
+        .text("udt_schema", row -> type.apply(row).isEnum() ? "public" : "pg_catalog")
+        .text(
+            "udt_name",
+            row ->
+                type.apply(row).isEnum()
+                    ? type.apply(row).asEnum().name()
+                    : type.apply(row).kind().catalogName())
         .text("is_identity", row -> yesOrNo(!row.object().identity().isEmpty()))
         .text(
             "identity_generation",

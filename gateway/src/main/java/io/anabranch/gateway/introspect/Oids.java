@@ -3,7 +3,9 @@ package io.anabranch.gateway.introspect;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 
 /**
  * The numbers by which the system catalogs know objects. They derive from ids, so all gateways
@@ -16,7 +18,7 @@ public final class Oids {
   static final long OWNER = 10;
   static final long HEAP = 2;
   static final long BTREE = 403;
-  private static final long FIRST = 16384;
+  private static final long FIRST = EnumType.FIRST_OID;
 
   private Oids() {}
 
@@ -34,5 +36,9 @@ public final class Oids {
 
   static long of(ColumnId column) {
     return FIRST + column.value();
+  }
+
+  static long of(SchemaObject object) {
+    return FIRST + Math.abs(object.id());
   }
 }

@@ -2,6 +2,7 @@ package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.gateway.session.Setting;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The tables of pg_catalog, with the columns that psql, drivers and migration tools read. */
@@ -21,14 +23,17 @@ final class PgCatalog {
           "public",
           Oids.INFORMATION_SCHEMA,
           "information_schema");
-  static final List<Type> TYPES =
-      Stream.of(Type.Kind.values())
-          .filter(kind -> kind != Type.Kind.UNKNOWN)
-          .map(Type::of)
-          .toList();
+  static final List<Type> TYPES = Type.builtIn();
 
   /** A row of pg_type. Drivers ask for the length of type "name", which no column can have. */
-  private record TypeRow(long oid, String name, int size, String category) {}
+  private record TypeRow(long oid, String name, int size, String category) {
+    boolean isEnum() {
+      return category.equals("E");
+    }
+  }
+
+  /** A row of pg_enum. */
+  private record LabelRow(EnumType type, int index) {}
 
   static final ImmutableMap<String, SystemTable<?>> TABLES =
       ImmutableMap.<String, SystemTable<?>>builder()
@@ -38,6 +43,8 @@ final class PgCatalog {
           .put("pg_index", indexes())
           .put("pg_constraint", constraints())
           .put("pg_type", types())
+          .put("pg_enum", labels())
+          .put("pg_description", Descriptions.table())
           .put(
               "pg_namespace",
               new SystemTable<>(_ -> NAMESPACES.entrySet().asList())
@@ -100,7 +107,7 @@ final class PgCatalog {
             relation ->
                 relation.key() == null
                     ? relation.table().columns().size()
-                    : relation.key().index().parts().size())
+                    : relation.key().attributes().size())
         .number(
             "relchecks", relation -> relation.key() == null ? relation.table().checks().size() : 0)
         .fixed("reltype reloftype reltablespace reltoastrelid relpages", 0)
@@ -147,11 +154,11 @@ final class PgCatalog {
     return new SystemTable<>(Catalog::keys)
         .number("indexrelid", Catalog.Key::oid)
         .number("indrelid", key -> Oids.of(key.table().id()))
-        .number("indnatts", key -> key.index().parts().size())
+        .number("indnatts", key -> key.attributes().size())
         .number("indnkeyatts", key -> key.index().parts().size())
         .flag("indisunique", key -> key.index().unique())
         .flag("indisprimary", Catalog.Key::primary)
-        .text("indkey", key -> vector(key.columnNumbers().stream()))
+        .text("indkey", key -> vector(key.attributes().stream().map(key::columnNumber)))
         .text(
             "indoption",
             key ->
@@ -193,20 +200,45 @@ final class PgCatalog {
                             type.oid(), type.kind().catalogName(), type.size(), category(type))),
                 Stream.of(new TypeRow(19, "name", 64, "S")))
             .toList();
-    return new SystemTable<>(_ -> rows)
+    return new SystemTable<>(catalog ->
+        Stream.concat(
+                rows.stream(),
+                catalog.schema().types().stream()
+                    .map(type ->
+                        new TypeRow(
+                            type.oid(),
+                            type.name(),
+                            type.asType().size(),
+                            category(type.asType()))))
+            .toList())
         .number("oid", TypeRow::oid)
         .text("typname", TypeRow::name)
-        .fixed("typnamespace", Oids.PG_CATALOG)
+        .number("typnamespace", type -> type.isEnum() ? Oids.PUBLIC : Oids.PG_CATALOG)
         .fixed("typowner", Oids.OWNER)
         .number("typlen", TypeRow::size)
         .text("typcategory", TypeRow::category)
-        .text("typinput", type -> type.name() + "in")
-        .fixed("typtype", "b")
+        .text("typinput", type -> type.isEnum() ? "enum_in" : type.name() + "in")
+        .text("typtype", type -> type.isEnum() ? "e" : "b")
         .fixed("typdelim", ",")
         .fixed("typnotnull", false)
         .fixed("typrelid typelem typarray typbasetype typcollation typndims", 0)
         .fixed("typtypmod", -1)
         .nulls("typdefault");
+  }
+
+  private static SystemTable<?> labels() {
+    return new SystemTable<>(catalog ->
+        catalog.schema().types().stream()
+            .flatMap(type ->
+                IntStream.range(0, type.labels().size())
+                    .mapToObj(index -> new LabelRow(type, index)))
+            .toList())
+        .number(
+            "oid",
+            row -> Long.hashCode(row.type().id() + row.type().labels().get(row.index()).id()) >>> 1)
+        .number("enumtypid", row -> row.type().oid())
+        .column("enumsortorder", Type.REAL, row -> row.index() + 1f)
+        .text("enumlabel", row -> row.type().labels().get(row.index()).text());
   }
 
   private static String category(Type type) {
@@ -216,6 +248,7 @@ final class PgCatalog {
       case TEXT, VARCHAR, CHAR -> "S";
       case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
+      case ENUM -> "E";
       case BYTEA, UUID, JSONB, UNKNOWN -> "U";
     };
   }
@@ -254,12 +287,6 @@ final class PgCatalog {
             SystemTable.empty()
                 .fixed("classid objid objsubid refclassid refobjid refobjsubid", 0)
                 .nulls("deptype"))
-        .put(
-            "pg_description",
-            SystemTable.empty().fixed("objoid classoid objsubid", 0).nulls("description"))
-        .put(
-            "pg_enum",
-            SystemTable.empty().fixed("oid enumtypid enumsortorder", 0).nulls("enumlabel"))
         .put(
             "pg_extension",
             SystemTable.empty().fixed("oid extnamespace", 0).nulls("extname extversion"))

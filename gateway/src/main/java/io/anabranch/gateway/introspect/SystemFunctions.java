@@ -13,7 +13,10 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -227,14 +230,11 @@ public final class SystemFunctions {
     define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
     define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
     define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);
-    define("obj_description shobj_description", TEXT, List.of(BIGINT, TEXT), 1, _ -> null);
+    define("obj_description", TEXT, List.of(BIGINT, TEXT), 1, Descriptions::ofObject);
+    define("col_description", TEXT, List.of(BIGINT, BIGINT), 2, Descriptions::ofColumn);
+    define("shobj_description", TEXT, List.of(BIGINT, TEXT), 1, _ -> null);
     define("pg_get_function_result pg_get_function_arguments", TEXT, List.of(BIGINT), 1, _ -> null);
-    define(
-        "col_description pg_get_statisticsobjdef_columns",
-        TEXT,
-        List.of(BIGINT, BIGINT),
-        1,
-        _ -> null);
+    define("pg_get_statisticsobjdef_columns", TEXT, List.of(BIGINT, BIGINT), 1, _ -> null);
     // The catalogs hold expressions as SQL already.
     define("pg_get_expr", TEXT, List.of(TEXT, BIGINT, BOOLEAN), 2, call -> call.text(0));
     define(
@@ -265,6 +265,11 @@ public final class SystemFunctions {
         1,
         call ->
             Type.ofOid((int) call.number(0))
+                .or(() ->
+                    call.catalog().schema().types().stream()
+                        .filter(type -> type.oid() == call.number(0))
+                        .findFirst()
+                        .map(EnumType::asType))
                 .map(type ->
                     withTypmod(type, ((Long) call.optional(1).orElse(-1L)).intValue()).sqlName())
                 .orElse("???"));
@@ -373,12 +378,12 @@ public final class SystemFunctions {
   private static @Nullable String indexDefinition(Catalog.Key key, long part) {
     return part == 0
         ? SqlPrinter.createIndex(key.table(), key.index())
-        : part > 0 && part <= key.index().parts().size() ? key.part((int) part - 1) : null;
+        : part > 0 && part <= key.attributes().size() ? key.part((int) part - 1) : null;
   }
 
   private static Type withTypmod(Type type, int typmod) {
     int stored = type.isTimestamp() ? typmod : typmod - 4;
-    return stored < 0
+    return stored < 0 || type.isEnum()
         ? type
         : type.kind() == Type.Kind.NUMERIC
             ? new Type(type.kind(), stored >> 16, stored & 0xffff)
@@ -386,10 +391,8 @@ public final class SystemFunctions {
   }
 
   private static long typeOid(SystemFunction.Call call) {
-    return PgCatalog.TYPES.stream()
-        .filter(type -> type.sqlName().equals(call.text(0)))
-        .findFirst()
-        .orElseGet(() -> Type.named(call.text(0), List.of()))
+    return Binder.type(
+            Parser.parseType(call.text(0)), name -> call.catalog().schema().findType(name))
         .oid();
   }
 

@@ -99,7 +99,7 @@ final class GatewayTerms {
     }
     if (call.name().equals("pg_typeof") && call.arguments().size() == 1) {
       return Exprs.constant(
-          Type.TEXT, Type.of(binder.bind(call.arguments().getFirst()).type().kind()).sqlName());
+          Type.TEXT, binder.bind(call.arguments().getFirst()).type().unlimited().sqlName());
     }
     SystemFunction function = SystemFunctions.find(call.name()).orElse(null);
     if (function == null) {
@@ -251,7 +251,7 @@ final class GatewayTerms {
     Expr value = binder.bind(term.value());
     // Wide enough that an element which is merely different is no error.
     Expr.Parameter element =
-        slots.register(value.type().isInteger() ? Type.NUMERIC : Type.of(value.type().kind()));
+        slots.register(value.type().isInteger() ? Type.NUMERIC : value.type().unlimited());
     Formula test = new Formula(Typing.operator(term.symbol(), List.of(value, element)));
     Formula array = new Formula(arrayValue(term.array()));
     return slots.computed(

@@ -39,7 +39,7 @@ final class Outputs {
 
       Expr value =
           isUntyped(term) && values.size() < hints.size()
-              ? binder.bindAs(term, Type.of(hints.get(values.size()).kind()), "SELECT")
+              ? binder.bindAs(term, hints.get(values.size()).unlimited(), "SELECT")
               : binder.bind(term);
       ResultColumn.Origin origin =
           term instanceof Term.Name name

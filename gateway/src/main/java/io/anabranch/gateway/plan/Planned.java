@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrayParameters the parameters that are arrays of their type
  * @param columns the result's columns, or null if the statement gives no rows
  * @param verb what to call it when a read-only transaction refuses it
+ * @param namesEnums whether it looks up a type of the schema by name
  */
 public record Planned(
     long schemaVersion,
@@ -25,7 +26,8 @@ public record Planned(
     Command command,
     Effect effect,
     String verb,
-    boolean usesTables) {
+    boolean usesTables,
+    boolean namesEnums) {
   public boolean writes() {
     return effect == Effect.WRITES || effect == Effect.WRITES_AT_ONCE;
   }

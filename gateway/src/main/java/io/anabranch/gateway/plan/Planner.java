@@ -87,7 +87,8 @@ public final class Planner {
             execution -> new Outcome(command, count, plan.rows().open(execution))),
         planning.locks ? Planned.Effect.LOCKS : Planned.Effect.READS,
         "SELECT FOR UPDATE",
-        planning.tableReads > 0);
+        planning.tableReads > 0,
+        planning.namesEnums);
   }
 
   private static Planned writing(Planning planning, WritePlan plan) {
@@ -100,7 +101,8 @@ public final class Planner {
         planning.atOneInstant(plan.command()),
         plan.atOnce() && !planning.locks ? Planned.Effect.WRITES_AT_ONCE : Planned.Effect.WRITES,
         plan.verb(),
-        true);
+        true,
+        planning.namesEnums);
   }
 
   private static WritePlan write(Planning planning, Write write) {

@@ -6,6 +6,7 @@ import io.anabranch.gateway.exec.ReadSet;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Parameters;
@@ -14,6 +15,7 @@ import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class Planning {
   int tableReads;
   boolean locks;
   boolean readsCatalogs;
+  boolean namesEnums;
 
   Planning(
       Schema schema,
@@ -64,7 +67,12 @@ final class Planning {
   }
 
   Binder binder(Scope scope) {
-    return new Binder(scope, parameters);
+    return new Binder(scope, parameters, this::findType);
+  }
+
+  private Optional<EnumType> findType(String name) {
+    namesEnums = true;
+    return schema.findType(name);
   }
 
   Table table(RelationName name) {

@@ -157,6 +157,9 @@ public final class Conversions {
     if (widens(from, to)) {
       return true;
     }
+    if (to.isEnum()) {
+      return from.kind() != Kind.CHAR;
+    }
     if (to.isText()) {
       boolean mayCut = cast.explicit() && to.length() >= 0;
       return !mayCut && (to.kind() != Kind.CHAR || from.kind() == Kind.CHAR);

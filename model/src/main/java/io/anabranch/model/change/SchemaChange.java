@@ -4,6 +4,7 @@ import io.anabranch.base.EncodedOnce;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,25 +13,62 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The net effect of any number of edits. Tables that it does not list are untouched.
  *
  * @param lineages the steps behind each table's change, where they are known
+ * @param types the enums that change. Each table that uses one is altered with it
  */
 @EncodedOnce
 public record SchemaChange(
-    List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
+    List<TableChange> tables,
+    @Nullable Map<TableId, ColumnLineage> lineages,
+    @Nullable List<TypeChange> types,
+    @Nullable List<CommentChange> comments) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
 
   public SchemaChange {
     tables = List.copyOf(tables);
     lineages = lineages == null || lineages.isEmpty() ? null : Map.copyOf(lineages);
+    types = (types == null || types.isEmpty()) ? null : List.copyOf(types);
+    comments = (comments == null || comments.isEmpty()) ? null : List.copyOf(comments);
+  }
+
+  public SchemaChange(List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
+    this(tables, lineages, null, null);
   }
 
   public SchemaChange(List<TableChange> tables) {
     this(tables, null);
+  }
+
+  @Override
+  public List<TypeChange> types() {
+    return types == null ? List.of() : types;
+  }
+
+  @Override
+  public List<CommentChange> comments() {
+    return comments == null ? List.of() : comments;
+  }
+
+  /** Returns a change of types and comments alone. */
+  public static SchemaChange ofDefinitions(List<TypeChange> types, List<CommentChange> comments) {
+    return new SchemaChange(List.of(), null, types, comments);
+  }
+
+  /** Returns what takes back this change's types and comments. */
+  public SchemaChange definitionsReversed() {
+    return ofDefinitions(
+        types().stream().map(type -> new TypeChange(type.after(), type.before())).toList(),
+        comments().stream()
+            .map(comment -> new CommentChange(comment.object(), comment.after(), comment.before()))
+            .toList());
   }
 
   /** Returns the change of one table. */
@@ -50,7 +88,11 @@ public record SchemaChange(
         }
       }
     }
-    return new SchemaChange(List.copyOf(tables), Map.copyOf(lineages));
+    return new SchemaChange(
+        tables,
+        lineages,
+        TypeChange.net(parts.stream().flatMap(part -> part.types().stream())),
+        CommentChange.net(parts.stream().flatMap(part -> part.comments().stream())));
   }
 
   /** Returns the steps behind one of this change's tables, as far as they are known. */
@@ -76,7 +118,10 @@ public record SchemaChange(
     return Optional.ofNullable(lineages).map(known -> known.get(table.id()));
   }
 
-  /** Returns this change for each of its tables alone, in their order. */
+  /**
+   * Returns this change for each of its tables alone, in their order. Types and comments are left
+   * out.
+   */
   public SequencedMap<TableId, SchemaChange> byTable() {
     SequencedMap<TableId, SchemaChange> parts = new LinkedHashMap<>();
     for (TableChange table : tables) {
@@ -90,7 +135,7 @@ public record SchemaChange(
   }
 
   public boolean isEmpty() {
-    return tables.isEmpty();
+    return tables.isEmpty() && types == null && comments == null;
   }
 
   public Optional<TableChange> find(TableId id) {
@@ -108,7 +153,26 @@ public record SchemaChange(
         case TableChange.Dropped _ -> result.remove(change.id());
       }
     }
-    return new Schema(schema.version() + 1, List.copyOf(result.values()));
+    return new Schema(
+        schema.version() + 1,
+        List.copyOf(result.values()),
+        typesAfter(schema),
+        commentsAfter(schema));
+  }
+
+  private List<EnumType> typesAfter(Schema schema) {
+    Set<Long> changed = types().stream().map(TypeChange::id).collect(Collectors.toSet());
+    return Stream.concat(
+            schema.types().stream().filter(type -> !changed.contains(type.id())),
+            types().stream().flatMap(type -> Stream.ofNullable(type.after())))
+        .toList();
+  }
+
+  private Map<Long, String> commentsAfter(Schema schema) {
+    Map<Long, String> result = new HashMap<>(schema.comments());
+    comments().forEach(comment -> result.put(comment.object(), comment.after()));
+    result.values().removeIf(String::isEmpty);
+    return result;
   }
 
   /**
@@ -117,7 +181,10 @@ public record SchemaChange(
   public SchemaChange then(SchemaChange next) {
     Map<TableId, SchemaChange> net = byTable();
     next.byTable().forEach((table, change) -> net.merge(table, change, SchemaChange::thenOnTable));
-    return join(net.values());
+    List<SchemaChange> parts = new ArrayList<>(net.values());
+    parts.add(ofDefinitions(types(), comments()));
+    parts.add(ofDefinitions(next.types(), next.comments()));
+    return join(parts);
   }
 
   private SchemaChange thenOnTable(SchemaChange next) {

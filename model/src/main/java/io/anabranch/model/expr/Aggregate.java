@@ -76,7 +76,8 @@ public record Aggregate(
     if (result == null) {
       throw Typing.noFunction(name, arguments, false);
     }
-    return new Aggregate(function, argument, distinct, Type.of(result));
+    return new Aggregate(
+        function, argument, distinct, result == Kind.ENUM ? argument.type() : Type.of(result));
   }
 
   private static Aggregate stringAgg(List<Expr> arguments, boolean distinct) {

@@ -37,7 +37,7 @@ final class GeneralFunctions {
         .variadic()
         .calledOnNull()
         .as(a -> a.notNull(0).count());
-    library.define("pg_typeof", TEXT, ANY).calledOnNull().as(a -> a.type(0).kind().sqlName());
+    library.define("pg_typeof", TEXT, ANY).calledOnNull().as(a -> a.type(0).baseName());
     library
         .define("anabranch_shard_of", INTEGER, ANY, INTEGER)
         .as(a -> (long) Sharding.shardOf(a.type(0), a.value(0), (int) Math.max(a.integer(1), 1)));

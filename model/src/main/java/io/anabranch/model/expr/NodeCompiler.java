@@ -96,7 +96,8 @@ final class NodeCompiler {
     Type from = cast.operand().type();
     Type to = cast.type();
     Node operand = compile(cast.operand());
-    if (Casts.keepsBytes(from, to)) {
+    // An enum's value carries its text, which another version may have changed.
+    if (Casts.keepsBytes(from, to) && !to.isEnum()) {
       return operand;
     }
     if (from.isInteger() && to.isInteger()) {

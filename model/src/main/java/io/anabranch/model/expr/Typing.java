@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,6 +46,8 @@ public final class Typing {
       List.of(
           Set.of(Kind.SMALLINT, Kind.INTEGER, Kind.BIGINT, Kind.NUMERIC),
           Set.of(Kind.TEXT, Kind.VARCHAR));
+
+  private static final Set<String> ENUM_FUNCTIONS = Set.of("enum_first", "enum_last", "enum_range");
 
   private Typing() {}
 
@@ -93,6 +96,9 @@ public final class Typing {
       Type type = commonType(arguments, name.toUpperCase(Locale.ROOT));
       return new Call(type, name, coerceAll(arguments, type));
     }
+    if (ENUM_FUNCTIONS.contains(name)) {
+      throw SqlException.unsupported(name);
+    }
     List<Signature> matches = Functions.best(name, kinds(arguments), false);
     if (matches.size() != 1) {
       throw noFunction(name, arguments, !matches.isEmpty());
@@ -116,6 +122,11 @@ public final class Typing {
   /** Compares two values. Integers of any width, and text with varchar, compare without a cast. */
   public static Compare compare(Comparison comparison, Expr left, Expr right) {
     List<Expr> operands = List.of(left, right);
+    if (hasEnum(operands)) {
+      Type type =
+          comparedEnum(comparison == Comparison.DISTINCT ? "=" : comparison.symbol(), operands);
+      return new Compare(comparison, coerce(left, type, false), coerce(right, type, false));
+    }
     Kind kind =
         comparedAs(left.type().kind(), right.type().kind())
             .orElseThrow(() ->
@@ -124,6 +135,29 @@ public final class Typing {
                     operands,
                     false));
     return new Compare(comparison, comparable(left, kind), comparable(right, kind));
+  }
+
+  private static boolean hasEnum(List<Expr> values) {
+    return values.stream().anyMatch(value -> value.type().isEnum());
+  }
+
+  private static Type comparedEnum(String symbol, List<Expr> operands) {
+    return oneEnum(operands, (first, other) -> noOperator(symbol, List.of(first, other), false));
+  }
+
+  /**
+   * Returns the type of values among which is an enum, which goes only with itself and with
+   * literals.
+   */
+  private static Type oneEnum(List<Expr> values, BiFunction<Expr, Expr, SqlException> mismatch) {
+    List<Expr> typed = values.stream().filter(value -> !isUnknown(value)).toList();
+    Expr first = typed.getFirst();
+    for (Expr other : typed) {
+      if (!Casts.allowed(other.type(), first.type(), Context.IMPLICIT)) {
+        throw mismatch.apply(first, other);
+      }
+    }
+    return first.type();
   }
 
   private static Optional<Kind> comparedAs(Kind left, Kind right) {
@@ -149,6 +183,9 @@ public final class Typing {
    * common with the operand, and each column is compared with the operand on its own.
    */
   public static Expr in(Expr operand, List<Expr> candidates, Predicate<Expr> readsColumn) {
+    if (operand.type().isEnum() || hasEnum(candidates)) {
+      return anyOf(operand, candidates);
+    }
     Set<Kind> kinds = EnumSet.of(operand.type().kind());
     kinds.addAll(kinds(candidates));
     kinds.remove(Kind.UNKNOWN);
@@ -196,6 +233,11 @@ public final class Typing {
 
   /** Builds {@code = ANY}, whose elements keep their type whatever the operand's. */
   public static Expr anyOf(Expr operand, List<Expr> candidates) {
+    if (operand.type().isEnum() || hasEnum(candidates)) {
+      Type type =
+          comparedEnum("=", Stream.concat(Stream.of(operand), candidates.stream()).toList());
+      return new In(coerce(operand, type, false), coerceAll(candidates, type));
+    }
     Kind kind = operand.type().kind();
     for (Expr candidate : candidates) {
       Kind other = candidate.type().kind();
@@ -228,21 +270,34 @@ public final class Typing {
 
   /** Returns the one type that the values of a construct such as CASE or VALUES all take. */
   public static Type commonType(List<Expr> values, String construct) {
+    if (hasEnum(values)) {
+      return oneEnum(
+          values,
+          (first, other) ->
+              (first.type().isEnum() && other.type().isEnum())
+                  ? new SqlException(
+                      SqlState.CANNOT_COERCE,
+                      "%s could not convert type %s to %s"
+                          .formatted(construct, other.type(), first.type()))
+                  : unmatched(construct, first.type().baseName(), other.type().baseName()));
+    }
     Kind common = Kind.UNKNOWN;
     for (Kind kind : kinds(values)) {
       Kind before = common;
       common =
           wider(before, kind)
-              .orElseThrow(() ->
-                  new SqlException(
-                      SqlState.DATATYPE_MISMATCH,
-                      "%s types %s and %s cannot be matched"
-                          .formatted(construct, before.sqlName(), kind.sqlName())));
+              .orElseThrow(() -> unmatched(construct, before.sqlName(), kind.sqlName()));
     }
     boolean allAlike = values.stream().map(Expr::type).distinct().count() == 1;
     return common == Kind.UNKNOWN
         ? Type.TEXT
         : allAlike ? values.getFirst().type() : Type.of(common);
+  }
+
+  private static SqlException unmatched(String construct, String first, String second) {
+    return new SqlException(
+        SqlState.DATATYPE_MISMATCH,
+        "%s types %s and %s cannot be matched".formatted(construct, first, second));
   }
 
   private static Optional<Kind> wider(Kind first, Kind second) {
@@ -258,24 +313,23 @@ public final class Typing {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "argument of %s must be type boolean, not type %s"
-              .formatted(construct, value.type().kind().sqlName()));
+              .formatted(construct, value.type().baseName()));
     }
     return toKind(value, Kind.BOOLEAN);
   }
 
   /** Applies a cast that was written out. */
   public static Expr cast(Expr value, Type type) {
-    if (!Casts.allowed(value.type().kind(), type.kind(), Context.EXPLICIT)) {
+    if (!Casts.allowed(value.type(), type, Context.EXPLICIT)) {
       throw new SqlException(
           SqlState.CANNOT_COERCE,
-          "cannot cast type %s to %s"
-              .formatted(value.type().kind().sqlName(), type.kind().sqlName()));
+          "cannot cast type %s to %s".formatted(value.type().baseName(), type.baseName()));
     }
     return coerce(value, type, true);
   }
 
   public static boolean canAssign(Type from, Type to) {
-    return Casts.allowed(from.kind(), to.kind(), Context.ASSIGNMENT);
+    return Casts.allowed(from, to, Context.ASSIGNMENT);
   }
 
   /** Converts a value to be stored in a column. The result has exactly the column's type. */
@@ -284,7 +338,7 @@ public final class Typing {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "column \"%s\" is of type %s but expression is of type %s"
-              .formatted(column, type.kind().sqlName(), value.type().kind().sqlName()),
+              .formatted(column, type.baseName(), value.type().baseName()),
           null,
           "You will need to rewrite or cast the expression.");
     }
@@ -341,18 +395,18 @@ public final class Typing {
 
   private static SqlException noOperator(String symbol, List<Expr> operands, boolean ambiguous) {
     String use =
-        (operands.size() == 2 ? operands.getFirst().type().kind().sqlName() + " " : "")
+        (operands.size() == 2 ? operands.getFirst().type().baseName() + " " : "")
             + symbol
             + " "
-            + operands.getLast().type().kind().sqlName();
+            + operands.getLast().type().baseName();
     return unresolved(
         "operator " + (ambiguous ? "is not unique: " : "does not exist: ") + use, ambiguous);
   }
 
   static SqlException noFunction(String name, List<Expr> arguments, boolean ambiguous) {
     String use =
-        kinds(arguments).stream()
-            .map(Kind::sqlName)
+        arguments.stream()
+            .map(argument -> argument.type().baseName())
             .collect(Collectors.joining(", ", name + "(", ")"));
     return unresolved(
         "function " + use + (ambiguous ? " is not unique" : " does not exist"), ambiguous);

@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import java.util.List;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * A secondary index.
  *
  * @param constraint whether it was declared as a UNIQUE constraint
+ * @param included the columns of INCLUDE. They are only recorded, since a scan reads the row in any
+ *     case
  */
 public record Index(
     IndexId id,
@@ -18,12 +21,32 @@ public record Index(
     List<Part> parts,
     @Nullable Expr predicate,
     boolean unique,
-    boolean constraint) {
+    boolean constraint,
+    @Nullable List<Expr> included) {
+  public Index {
+    included = (included == null || included.isEmpty()) ? null : List.copyOf(included);
+  }
+
+  public Index(
+      IndexId id,
+      String name,
+      List<Part> parts,
+      @Nullable Expr predicate,
+      boolean unique,
+      boolean constraint) {
+    this(id, name, parts, predicate, unique, constraint, null);
+  }
+
+  @Override
+  public List<Expr> included() {
+    return included == null ? List.of() : included;
+  }
+
   /** One column or expression of the index key. */
   public record Part(Expr value, boolean descending, boolean nullsFirst) {}
 
   public Index withName(String newName) {
-    return new Index(id, newName, parts, predicate, unique, constraint);
+    return new Index(id, newName, parts, predicate, unique, constraint, included);
   }
 
   /** Returns the index with each of its expressions replaced. */
@@ -34,12 +57,15 @@ public record Index(
         parts.stream()
             .map(part -> new Part(change.apply(part.value()), part.descending(), part.nullsFirst()))
             .toList();
-    return new Index(id, name, changed, condition, unique, constraint);
+    return new Index(
+        id, name, changed, condition, unique, constraint, included().stream().map(change).toList());
   }
 
-  /** Returns the parts' values, then the predicate. */
+  /** Returns the parts' values, the predicate, and the included columns. */
   public List<Expr> expressions() {
-    return Stream.concat(parts.stream().map(Part::value), Stream.ofNullable(predicate)).toList();
+    return Streams.concat(
+            parts.stream().map(Part::value), Stream.ofNullable(predicate), included().stream())
+        .toList();
   }
 
   /** Returns the columns that the index reads. */

@@ -3,16 +3,55 @@ package io.anabranch.model.schema;
 import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.EnumType;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** The tables of one database. The version rises by one with each schema switch. */
+/**
+ * The tables and types of one database. The version rises by one with each schema switch.
+ *
+ * @param comments by the id of their {@link SchemaObject}
+ */
 @EncodedOnce
-public record Schema(long version, List<Table> tables) {
+public record Schema(
+    long version,
+    List<Table> tables,
+    @Nullable List<EnumType> types,
+    @Nullable Map<Long, String> comments) {
   public static final Schema EMPTY = new Schema(0, List.of());
 
   public Schema {
     tables = List.copyOf(tables);
+    types =
+        (types == null || types.isEmpty())
+            ? null
+            : types.stream().sorted(Comparator.comparingLong(EnumType::id)).toList();
+    comments = (comments == null || comments.isEmpty()) ? null : Map.copyOf(comments);
+  }
+
+  public Schema(long version, List<Table> tables) {
+    this(version, tables, null, null);
+  }
+
+  @Override
+  public List<EnumType> types() {
+    return types == null ? List.of() : types;
+  }
+
+  @Override
+  public Map<Long, String> comments() {
+    return comments == null ? Map.of() : comments;
+  }
+
+  public Optional<EnumType> findType(String name) {
+    return types().stream().filter(type -> type.name().equals(name)).findFirst();
+  }
+
+  public Optional<EnumType> findType(long id) {
+    return types().stream().filter(type -> type.id() == id).findFirst();
   }
 
   public Optional<Table> findTable(String name) {
@@ -36,6 +75,6 @@ public record Schema(long version, List<Table> tables) {
   }
 
   public Schema withVersion(long newVersion) {
-    return new Schema(newVersion, tables);
+    return new Schema(newVersion, tables, types, comments);
   }
 }

@@ -25,7 +25,7 @@ public final class BinaryFormat {
 
   /** Reads a value and fits it to the type. */
   public static Object parse(Type type, byte[] bytes) {
-    if (type.size() > 0 && bytes.length != type.size()) {
+    if (type.size() > 0 && !type.isEnum() && bytes.length != type.size()) {
       throw invalid(type);
     }
     ByteBuffer in = ByteBuffer.wrap(bytes);
@@ -38,6 +38,7 @@ public final class BinaryFormat {
           case DOUBLE -> in.getDouble();
           case TEXT, VARCHAR, CHAR, UNKNOWN -> Texts.fromUtf8(bytes, 0, bytes.length);
           case BYTEA -> Bytes.wrap(bytes);
+          case ENUM -> type.asEnum().parse(Texts.fromUtf8(bytes, 0, bytes.length));
           case UUID -> new UUID(in.getLong(), in.getLong());
           case DATE -> parseDate(in.getInt());
           case TIMESTAMP, TIMESTAMPTZ -> {
@@ -68,6 +69,7 @@ public final class BinaryFormat {
       case REAL -> Ints.toByteArray(Float.floatToIntBits((Float) value));
       case DOUBLE -> Longs.toByteArray(Double.doubleToLongBits((Double) value));
       case BYTEA -> ((Bytes) value).array();
+      case ENUM -> value.toString().getBytes(StandardCharsets.UTF_8);
       case UUID ->
           ByteBuffer.allocate(type.size())
               .putLong(((UUID) value).getMostSignificantBits())

@@ -69,6 +69,13 @@ public final class Casts {
             || (from == Kind.JSONB && (to == Kind.BOOLEAN || target == Category.NUMBER)));
   }
 
+  /** Like the same for kinds, except that no enum converts to another. */
+  public static boolean allowed(Type from, Type to, Context context) {
+    return (from.isEnum() && to.isEnum())
+        ? from.asEnum().id() == to.asEnum().id()
+        : allowed(from.kind(), to.kind(), context);
+  }
+
   /** Returns whether PostgreSQL lets a session's settings decide the conversion's result. */
   public static boolean dependsOnSession(Kind from, Kind to) {
     boolean zoned = from == Kind.TIMESTAMPTZ || to == Kind.TIMESTAMPTZ;
@@ -86,6 +93,9 @@ public final class Casts {
     if (from.isInteger() && to.isInteger()) {
       return from.size() <= to.size();
     }
+    if (from.isEnum() && to.isEnum()) {
+      return from.asEnum().isStoredAlikeIn(to.asEnum());
+    }
     boolean alike = from.kind() == to.kind() || (isUnpadded(from) && isUnpadded(to));
     if (!alike || to.length() < 0 || from.equals(to)) {
       return alike;
@@ -102,6 +112,9 @@ public final class Casts {
 
   /** Converts a value that is not NULL, and fits it to the new type. */
   public static Object convert(Type from, Type to, Object value, boolean explicit, Zone zone) {
+    if (from.isEnum() && to.isEnum()) {
+      return to.asEnum().adopt((EnumType.Label) value);
+    }
     return Values.fit(
         to,
         from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone),
@@ -136,7 +149,7 @@ public final class Casts {
       case REAL, DOUBLE -> fromFloating(from, ((Number) value).doubleValue(), to);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> fromTime(from, (Long) value, to, zone);
       case JSONB -> fromJson((Json) value, to, zone);
-      case BYTEA, UUID, INTERVAL ->
+      case BYTEA, UUID, INTERVAL, ENUM ->
           throw new IllegalArgumentException("no cast from " + from + " to " + to);
     };
   }

@@ -44,6 +44,7 @@ public final class TextFormat {
           case UUID -> parseUuid(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parse(type.kind(), text, zone);
           case JSONB -> Json.parse(text);
+          case ENUM -> type.asEnum().parse(text);
           case INTERVAL -> IntervalText.parse(text, !(zone instanceof OriginalTimes));
         };
     return type.length() < 0 ? value : Values.fit(type, value, false);
@@ -52,7 +53,8 @@ public final class TextFormat {
   public static String format(Type type, Object value, Zone zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
-      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSONB -> value.toString();
+      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSONB, ENUM ->
+          value.toString();
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case REAL, DOUBLE ->
           FloatText.format((Number) value, decimalDigits(type), !(zone instanceof OriginalTimes));

@@ -1,17 +1,21 @@
 package io.anabranch.model.type;
 
+import com.google.common.base.Preconditions;
 import io.anabranch.base.WireTag;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A SQL type.
  *
  * @param length the n of varchar(n) and char(n), the precision of numeric or a timestamp, or -1
  * @param scale the scale of numeric(p,s), or -1
+ * @param definition the values of an enum, or null
  */
-public record Type(Kind kind, int length, int scale) {
+public record Type(Kind kind, int length, int scale, @Nullable EnumType definition) {
   public static final Type BOOLEAN = of(Kind.BOOLEAN);
   public static final Type SMALLINT = of(Kind.SMALLINT);
   public static final Type INTEGER = of(Kind.INTEGER);
@@ -68,6 +72,9 @@ public record Type(Kind kind, int length, int scale) {
     JSONB("jsonb", "jsonb", 3802, -1),
     @WireTag(0x78cf57)
     INTERVAL("interval", "interval", 1186, 16),
+    /** Any enum. Its name and number are in the type's definition. */
+    @WireTag(0x3e91a7)
+    ENUM("anyenum", "anyenum", 3500, 4),
     /** A quoted literal or a parameter that its context has not typed yet. */
     @WireTag(0x63a039)
     UNKNOWN("unknown", "unknown", 705, -2);
@@ -94,6 +101,29 @@ public record Type(Kind kind, int length, int scale) {
     }
   }
 
+  public Type {
+    Preconditions.checkArgument(
+        (kind == Kind.ENUM) == (definition != null),
+        "only an enum has a definition, and needs one");
+  }
+
+  public Type(Kind kind, int length, int scale) {
+    this(kind, length, scale, null);
+  }
+
+  /** Returns every type that SQL can name without defining it. */
+  public static List<Type> builtIn() {
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind != Kind.UNKNOWN && kind != Kind.ENUM)
+        .map(Type::of)
+        .toList();
+  }
+
+  /** Returns whether PostgreSQL has a type of this name, be it supported here or not. */
+  public static boolean isBuiltIn(String name) {
+    return TypeNames.isKnown(name);
+  }
+
   public static Type of(Kind kind) {
     return new Type(kind, -1, -1);
   }
@@ -104,11 +134,14 @@ public record Type(Kind kind, int length, int scale) {
   }
 
   public static Optional<Type> ofOid(int oid) {
-    return Arrays.stream(Kind.values()).filter(kind -> kind.oid == oid).findFirst().map(Type::of);
+    return Arrays.stream(Kind.values())
+        .filter(kind -> kind.oid == oid && kind != Kind.ENUM)
+        .findFirst()
+        .map(Type::of);
   }
 
   public int oid() {
-    return kind.oid;
+    return definition == null ? kind.oid : definition.oid();
   }
 
   /** Returns pg_type's typlen. */
@@ -126,6 +159,9 @@ public record Type(Kind kind, int length, int scale) {
 
   /** Returns the name as PostgreSQL's format_type prints it. */
   public String sqlName() {
+    if (definition != null) {
+      return Identifiers.quote(definition.name());
+    }
     if (length < 0) {
       return kind == Kind.CHAR ? kind.catalogName : kind.sqlName;
     }
@@ -133,6 +169,20 @@ public record Type(Kind kind, int length, int scale) {
       return kind.sqlName.replace("timestamp", "timestamp(" + length + ")");
     }
     return kind.sqlName + "(" + length + (kind == Kind.NUMERIC ? "," + scale : "") + ")";
+  }
+
+  /** Returns the name without a length or scale, as error messages give it. */
+  public String baseName() {
+    return definition == null ? kind.sqlName : sqlName();
+  }
+
+  public boolean isEnum() {
+    return definition != null;
+  }
+
+  /** Returns the definition of a type that is known to be an enum. */
+  public EnumType asEnum() {
+    return Objects.requireNonNull(definition);
   }
 
   public boolean isInteger() {

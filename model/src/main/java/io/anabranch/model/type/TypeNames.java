@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The names and modifiers by which SQL declares types. */
@@ -95,17 +96,29 @@ final class TypeNames {
   }
 
   private static Kind kind(String name) {
+    return findKind(name)
+        .orElseThrow(() ->
+            UNSUPPORTED.contains(name)
+                ? SqlException.unsupported("type " + name)
+                : new SqlException(
+                    SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist"));
+  }
+
+  static boolean isKnown(String name) {
+    return findKind(name).isPresent() || UNSUPPORTED.contains(name) || name.equals("float");
+  }
+
+  private static Optional<Kind> findKind(String name) {
     for (Kind kind : Kind.values()) {
       if (kind != Kind.UNKNOWN
+          && kind != Kind.ENUM
           && (kind.sqlName().equals(name)
               || kind.catalogName().equals(name)
               || kind == ALIASES.get(name))) {
-        return kind;
+        return Optional.of(kind);
       }
     }
-    throw UNSUPPORTED.contains(name)
-        ? SqlException.unsupported("type " + name)
-        : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
+    return Optional.empty();
   }
 
   private static Type numeric(List<Integer> modifiers) {

@@ -18,7 +18,7 @@ import java.util.UUID;
  * <p>A boolean is a {@link Boolean}. Every integer is a {@link Long}, as is a date (days since
  * 2000-01-01) and a timestamp (microseconds since then). A numeric is a {@link BigDecimal} whose
  * scale is not negative. The others are {@link Float}, {@link Double}, {@link String}, {@link
- * Bytes}, {@link UUID}, {@link Json} and {@link Interval}. NULL is null.
+ * Bytes}, {@link UUID}, {@link Json}, {@link Interval} and {@link EnumType.Label}. NULL is null.
  */
 public final class Values {
   private Values() {}
@@ -44,6 +44,7 @@ public final class Values {
           }
           case TEXT, VARCHAR, CHAR, UNKNOWN, JSONB -> value.toString().getBytes(UTF_8);
           case REAL, DOUBLE, BYTEA, UUID, INTERVAL -> BinaryFormat.format(type, value);
+          case ENUM -> ((EnumType.Label) value).position().array();
         });
   }
 
@@ -61,6 +62,7 @@ public final class Values {
               (int) readLong(bytes, from, Short.BYTES));
       case TEXT, VARCHAR, CHAR, UNKNOWN -> new String(bytes, from, length, UTF_8);
       case JSONB -> Json.parse(new String(bytes, from, length, UTF_8));
+      case ENUM -> type.asEnum().decode(bytes, from, length);
       case REAL, DOUBLE, BYTEA, UUID, INTERVAL ->
           BinaryFormat.parse(type, Arrays.copyOfRange(bytes, from, from + length));
     };
@@ -102,6 +104,8 @@ public final class Values {
       case CHAR -> Texts.compare(Texts.unpad((String) left), Texts.unpad((String) right));
       case BYTEA -> ((Bytes) left).compareTo((Bytes) right);
       case UUID -> encode(type, left).compareTo(encode(type, right));
+      case ENUM ->
+          ((EnumType.Label) left).position().compareTo(((EnumType.Label) right).position());
       case JSONB -> ((Json) left).sortKey().compareTo(((Json) right).sortKey());
       case INTERVAL -> ((Interval) left).span().compareTo(((Interval) right).span());
     };

@@ -80,8 +80,17 @@ public final class Rewrites {
   private static boolean keepsMeaning(Table before, Column column, Expr value) {
     return before
         .findColumn(column.id())
-        .map(old -> old.generated() == null && isAssigned(value, column.id()))
+        .map(old ->
+            old.generated() == null
+                && isAssigned(value, column.id())
+                && !reassignsTexts(old, column))
         .orElseGet(() -> isDefault(value, column));
+  }
+
+  private static boolean reassignsTexts(Column old, Column column) {
+    return old.type().isEnum()
+        && column.type().isEnum()
+        && column.type().asEnum().reassignsTextsOf(old.type().asEnum());
   }
 
   /** Returns whether the value is the column's own, as an assignment would convert it. */

@@ -7,11 +7,13 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -40,13 +42,24 @@ public final class Binder {
   private final Scope scope;
   private final Parameters parameters;
 
+  private final Enums enums;
   private final AtomicInteger termsBound;
 
-  public Binder(Scope scope, Parameters parameters) {
-    this(scope, parameters, new AtomicInteger());
+  /** Finds the schema's enum types by name. */
+  public interface Enums {
+    Optional<EnumType> findType(String name);
   }
 
-  private Binder(Scope scope, Parameters parameters, AtomicInteger termsBound) {
+  public Binder(Scope scope, Parameters parameters) {
+    this(scope, parameters, _ -> Optional.empty());
+  }
+
+  public Binder(Scope scope, Parameters parameters, Enums enums) {
+    this(scope, parameters, enums, new AtomicInteger());
+  }
+
+  private Binder(Scope scope, Parameters parameters, Enums enums, AtomicInteger termsBound) {
+    this.enums = enums;
     this.scope = scope;
     this.parameters = parameters;
     this.termsBound = termsBound;
@@ -54,7 +67,7 @@ public final class Binder {
 
   /** Returns a binder for another scope of the same statement. */
   public Binder in(Scope other) {
-    return new Binder(other, parameters, termsBound);
+    return new Binder(other, parameters, enums, termsBound);
   }
 
   /** Binds a term whose place gives it no type. A bare string or parameter becomes text. */
@@ -89,7 +102,12 @@ public final class Binder {
     return Typing.assign(value, column.type(), column.name());
   }
 
+  /** Resolves a type that is built in. */
   public static Type type(TypeName name) {
+    return type(name, _ -> Optional.empty());
+  }
+
+  public static Type type(TypeName name, Enums enums) {
     if (name.array()) {
       throw SqlException.unsupported("an array type");
     }
@@ -97,7 +115,13 @@ public final class Binder {
     if (name.name().equals("char")) {
       throw SqlException.unsupported("the one-byte type \"char\"");
     }
-    return Type.named(name.name(), name.modifiers());
+    Optional<EnumType> own =
+        Type.isBuiltIn(name.name()) ? Optional.empty() : enums.findType(name.name());
+    if (own.isPresent() && !name.modifiers().isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name.name() + "\"");
+    }
+    return own.map(EnumType::asType).orElseGet(() -> Type.named(name.name(), name.modifiers()));
   }
 
   /** Tools compare the catalogs' codes with such casts, which mean the same as to char(1). */
@@ -133,7 +157,7 @@ public final class Binder {
       case Term.Quantified quantified -> quantified(quantified);
       case Term.Call call -> call(call);
       case Term.Cast cast -> {
-        Type type = isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type());
+        Type type = isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type(), enums);
         yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
       }
       case Term.Collate collate -> {

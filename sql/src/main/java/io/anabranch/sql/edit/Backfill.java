@@ -26,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class Backfill {
   private final TableDraft table;
   private final EditContext context;
+  private final Binder.Enums enums;
   private final List<Column> readable;
   private final Map<ColumnId, Expr> readableVersions;
 
-  Backfill(TableDraft table, EditContext context) {
+  Backfill(TableDraft table, SchemaDraft schema) {
     this.table = table;
-    this.context = context;
+    this.context = schema.context();
+    this.enums = schema.types();
     this.readable = new ArrayList<>(table.columns);
     this.readableVersions = new HashMap<>(table.lineage.latest());
   }
@@ -91,6 +93,6 @@ final class Backfill {
   }
 
   private Binder binder() {
-    return EditScope.binder(readable, table.name);
+    return EditScope.binder(readable, table.name, enums);
   }
 }

@@ -5,7 +5,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
@@ -33,8 +32,8 @@ final class ColumnEdits {
   ColumnEdits(SchemaDraft schema, TableDraft table) {
     this.schema = schema;
     this.table = table;
-    this.backfill = new Backfill(table, schema.context());
-    this.expressions = new StoredExpressions(table, schema.context());
+    this.backfill = new Backfill(table, schema);
+    this.expressions = new StoredExpressions(table, schema);
   }
 
   /** Returns false if IF NOT EXISTS found the column there. */
@@ -59,7 +58,7 @@ final class ColumnEdits {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMNS + " columns");
     }
-    Type type = Binder.type(definition.type());
+    Type type = Binder.type(definition.type(), schema.types());
     var column =
         new Column(
             new ColumnId(schema.newId()),
@@ -136,7 +135,7 @@ final class ColumnEdits {
 
   void setType(TableAction.SetType set) {
     Column old = table.column(set.column());
-    Column column = old.withType(Binder.type(set.type()));
+    Column column = old.withType(Binder.type(set.type(), schema.types()));
     retyped.put(column.id(), column.reference());
     if (!backfill.canRead(old)) {
       throw new SqlException(
@@ -180,7 +179,7 @@ final class ColumnEdits {
               || !Collections.disjoint(Exprs.columns(column.generated()), retyped.keySet()))) {
         Expr generated = Retyping.rebindAssigned(column.generated(), retyped, column);
         // PostgreSQL allows it, and is left with a column that CREATE TABLE would refuse.
-        if (Exprs.volatility(generated) != Volatility.IMMUTABLE) {
+        if (!StoredExpressions.isImmutable(generated)) {
           throw SqlException.unsupported(
               "a new type that makes generated column \""
                   + column.name()

@@ -15,6 +15,7 @@ import io.anabranch.sql.syntax.TableAction;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Edits to a table's primary key, indexes and checks. */
@@ -28,7 +29,7 @@ final class ConstraintEdits {
   ConstraintEdits(SchemaDraft schema, TableDraft table) {
     this.schema = schema;
     this.table = table;
-    this.expressions = new StoredExpressions(table, schema.context());
+    this.expressions = new StoredExpressions(table, schema);
   }
 
   /** Adds the primary key first, since it may decide the shard key. */
@@ -76,11 +77,12 @@ final class ConstraintEdits {
     add(
         new Index(
             new IndexId(schema.newId()),
-            keyName(unique.name(), unique.columns(), "key"),
+            keyName(unique.name(), both(unique.columns(), unique.included()), "key"),
             parts,
             null,
             true,
-            true));
+            true,
+            included(unique.included())));
   }
 
   private void addCheck(Ddl.CheckCondition check) {
@@ -97,7 +99,7 @@ final class ConstraintEdits {
   }
 
   void createIndex(Ddl.CreateIndex create) {
-    requireFewParts(create.parts());
+    requireFewParts(both(create.parts(), create.included()));
     List<Index.Part> parts =
         create.parts().stream()
             .map(part ->
@@ -111,10 +113,28 @@ final class ConstraintEdits {
     String name =
         create.name() != null
             ? create.name()
-            : DefaultNames.choose(table.name, partNames, "idx", schema::hasRelation);
+            : DefaultNames.choose(
+                table.name, both(partNames, create.included()), "idx", schema::hasRelation);
+    List<Expr> included = included(create.included());
     if (schema.claim(name, create.ifNotExists())) {
-      add(new Index(new IndexId(schema.newId()), name, parts, predicate, create.unique(), false));
+      add(
+          new Index(
+              new IndexId(schema.newId()),
+              name,
+              parts,
+              predicate,
+              create.unique(),
+              false,
+              included));
     }
+  }
+
+  private List<Expr> included(List<String> names) {
+    return names.stream().<Expr>map(name -> table.column(name).reference()).toList();
+  }
+
+  private static <T> List<T> both(List<? extends T> first, List<? extends T> second) {
+    return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
 
   private void add(Index index) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A table's columns as DDL reads them. A cast to the limit that a column has already is kept,
  * because a merge may run the expression on a column that production has widened since.
  */
-record EditScope(Scope columns) implements Scope {
-  static Binder binder(List<Column> columns, String table) {
-    return new Binder(new EditScope(Scope.of(columns, table)), Parameters.none());
+record EditScope(Scope columns, Binder.Enums enums) implements Scope {
+  static Binder binder(List<Column> columns, String table, Binder.Enums enums) {
+    return new Binder(new EditScope(Scope.of(columns, table), enums), Parameters.none(), enums);
   }
 
   @Override
@@ -30,7 +30,7 @@ record EditScope(Scope columns) implements Scope {
     if (!(term instanceof Term.Cast cast)) {
       return null;
     }
-    Type type = Binder.type(cast.type());
+    Type type = Binder.type(cast.type(), enums);
     return Retyping.lastingCast(binder.bindOpen(cast.operand()), type);
   }
 }

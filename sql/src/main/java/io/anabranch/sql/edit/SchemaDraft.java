@@ -21,11 +21,27 @@ final class SchemaDraft {
   private final Namespace names = new Namespace();
   private final List<TableChange> dropped = new ArrayList<>();
   private final List<SqlNotice> notices = new ArrayList<>();
+  private final TypeDrafts types;
+  private final CommentDrafts comments;
   private EditContext context;
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
+    this.types = new TypeDrafts(base.types());
+    this.comments = new CommentDrafts(base);
     base.tables().forEach(table -> add(new TableDraft(table)));
+  }
+
+  TypeDrafts types() {
+    return types;
+  }
+
+  CommentDrafts comments() {
+    return comments;
+  }
+
+  List<TableDraft> tables() {
+    return List.copyOf(tables.values());
   }
 
   EditContext context() {
@@ -59,11 +75,14 @@ final class SchemaDraft {
   }
 
   SchemaChange change() {
-    return SchemaChange.join(
-        Stream.concat(
-                Stream.of(new SchemaChange(dropped)),
-                tables.values().stream().map(TableDraft::change))
-            .toList());
+    return comments.addTo(
+        SchemaChange.join(
+            Stream.concat(
+                    Stream.of(
+                        new SchemaChange(dropped),
+                        SchemaChange.ofDefinitions(types.changes(), List.of())),
+                    tables.values().stream().map(TableDraft::change))
+                .toList()));
   }
 
   /** Returns whether a table of the base is altered or dropped. */
@@ -149,7 +168,9 @@ final class SchemaDraft {
     }
     // PostgreSQL gives a code only to what exists already.
     boolean exists =
-        error.state() == SqlState.DUPLICATE_TABLE || error.state() == SqlState.DUPLICATE_COLUMN;
+        error.state() == SqlState.DUPLICATE_TABLE
+            || error.state() == SqlState.DUPLICATE_COLUMN
+            || error.state() == SqlState.DUPLICATE_OBJECT;
     notices.add(
         new SqlNotice(
             exists ? error.state() : SqlState.SUCCESSFUL_COMPLETION,

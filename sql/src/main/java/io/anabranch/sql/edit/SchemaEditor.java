@@ -73,6 +73,13 @@ public final class SchemaEditor {
   private void run(Ddl statement) {
     switch (statement) {
       case Ddl.CreateTable create -> createTable(create);
+      case Ddl.CreateType create -> new EnumEdits(schema).create(create);
+      case Ddl.AddEnumValue add -> new EnumEdits(schema).addValue(add);
+      case Ddl.RenameEnumValue rename -> new EnumEdits(schema).renameValue(rename);
+      case Ddl.RenameType rename -> new EnumEdits(schema).rename(rename);
+      case Ddl.DropType drop -> new EnumEdits(schema).drop(drop);
+      case Ddl.Comment comment ->
+          schema.comments().put(new CommentTargets(schema).idOf(comment), comment.text());
       case Ddl.DropTable drop ->
           drop.names().forEach(name -> schema.table(name, drop.ifExists()).ifPresent(schema::drop));
       case Ddl.AlterTable alter ->
@@ -105,6 +112,7 @@ public final class SchemaEditor {
     if (!schema.claim(create.name().name(), create.ifNotExists())) {
       return;
     }
+    schema.types().requireFree(create.name().name());
     TableDraft table = schema.create(create.name().name());
     ColumnEdits columns = new ColumnEdits(schema, table);
     create.columns().forEach(columns::declare);
@@ -127,7 +135,8 @@ public final class SchemaEditor {
         .filter(constraint ->
             !(constraint instanceof Ddl.Unique unique)
                 || keys.add(unique.columns())
-                || unique.name() != null)
+                || unique.name() != null
+                || !unique.included().isEmpty())
         .toList();
   }
 }

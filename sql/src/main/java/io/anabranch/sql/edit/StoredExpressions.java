@@ -2,6 +2,7 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
@@ -31,10 +32,12 @@ final class StoredExpressions {
 
   private final TableDraft table;
   private final Environment environment;
+  private final Binder.Enums enums;
 
-  StoredExpressions(TableDraft table, EditContext context) {
+  StoredExpressions(TableDraft table, SchemaDraft schema) {
     this.table = table;
-    this.environment = context.environment();
+    this.environment = schema.context().environment();
+    this.enums = schema.types();
   }
 
   /** Returns null for no default, which DEFAULT NULL also is. */
@@ -42,7 +45,7 @@ final class StoredExpressions {
     if (term == null || term instanceof Term.Null) {
       return null;
     }
-    Expr value = new Binder(NO_COLUMNS, Parameters.none()).bindOpen(term);
+    Expr value = new Binder(NO_COLUMNS, Parameters.none(), enums).bindOpen(term);
     // A quoted literal is read without the column's limits, which apply only to what is stored.
     Expr written =
         value.type().equals(Type.UNKNOWN)
@@ -94,8 +97,14 @@ final class StoredExpressions {
     return requireImmutable(stored(binder().condition(term, "WHERE")), "index predicate");
   }
 
+  /** The text of an enum's value can be renamed, so nothing stored may be computed from it. */
+  static boolean isImmutable(Expr expr) {
+    return Exprs.volatility(expr) == Volatility.IMMUTABLE
+        && EnumVersions.spelledBy(expr).findAny().isEmpty();
+  }
+
   static Expr requireImmutable(Expr expr, String place) {
-    if (Exprs.volatility(expr) != Volatility.IMMUTABLE) {
+    if (!isImmutable(expr)) {
       throw new SqlException(SqlState.INVALID_OBJECT_DEFINITION, place + " is not immutable");
     }
     return expr;
@@ -112,6 +121,6 @@ final class StoredExpressions {
   }
 
   private Binder binder() {
-    return EditScope.binder(table.columns, table.name);
+    return EditScope.binder(table.columns, table.name, enums);
   }
 }

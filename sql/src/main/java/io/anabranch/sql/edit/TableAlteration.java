@@ -72,6 +72,7 @@ final class TableAlteration {
       case TableAction.RenameConstraint rename -> constraints.rename(rename);
       case TableAction.RenameTable rename -> {
         schema.claim(rename.newName(), false);
+        schema.types().requireFree(rename.newName());
         table.name = rename.newName();
       }
     }

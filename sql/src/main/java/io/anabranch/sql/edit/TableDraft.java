@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.ColumnLineage;
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Exprs;
@@ -13,6 +14,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -115,6 +117,32 @@ final class TableDraft {
         .filter(column ->
             column.generated() != null && Exprs.columns(column.generated()).contains(input))
         .toList();
+  }
+
+  /** Returns the first column, index or check that uses an enum, as an error names it. */
+  Optional<String> findUserOf(EnumType type) {
+    return Streams.concat(
+            columns.stream()
+                .filter(column -> EnumVersions.usedBy(column).anyMatch(type::equals))
+                .map(column -> "column " + column.name()),
+            indexes.stream()
+                .filter(index ->
+                    index.expressions().stream()
+                        .flatMap(EnumVersions::usedBy)
+                        .anyMatch(type::equals))
+                .map(index -> "index " + index.name()),
+            checks.stream()
+                .filter(check -> EnumVersions.usedBy(check.condition()).anyMatch(type::equals))
+                .map(check -> "constraint " + check.name()))
+        .findFirst();
+  }
+
+  /** Takes the columns and expressions to new versions of their enums. */
+  void follow(EnumVersions versions) {
+    columns.forEach(column -> versions.convert(column, lineage));
+    columns.replaceAll(versions::column);
+    indexes.replaceAll(index -> index.map(versions::stored));
+    checks.replaceAll(check -> check.map(versions::stored));
   }
 
   SchemaChange change() {

@@ -81,6 +81,11 @@ final class ColumnParser {
     }
   }
 
+  /** Reads INCLUDE, if it is there. */
+  static List<String> included(Tokens in) {
+    return in.accept("include") ? in.parenthesizedList(in::name) : List.of();
+  }
+
   private void attribute(String column) {
     in.refuse("COMPRESSION", "STORAGE");
     String name = in.accept("constraint") ? in.name() : null;
@@ -107,7 +112,7 @@ final class ColumnParser {
       constraint = new Ddl.PrimaryKey(name, columns.get());
     } else if (in.accept("unique")) {
       in.accept("nulls", "distinct");
-      constraint = new Ddl.Unique(name, columns.get());
+      constraint = new Ddl.Unique(name, columns.get(), included(in));
     } else {
       in.expect("check");
       constraint = new Ddl.CheckCondition(name, in.parenthesized(terms::term));

@@ -25,6 +25,9 @@ final class DdlParser {
     if (in.accept("table")) {
       return createTable();
     }
+    if (in.accept("type")) {
+      return new EnumParser(in).create();
+    }
     boolean unique = in.accept("unique");
     if (in.accept("index")) {
       return createIndex(unique);
@@ -34,6 +37,9 @@ final class DdlParser {
   }
 
   Ddl drop() {
+    if (in.accept("type")) {
+      return new EnumParser(in).drop();
+    }
     Ddl drop;
     if (in.accept("table")) {
       boolean ifExists = ifExists();
@@ -51,6 +57,9 @@ final class DdlParser {
   }
 
   Ddl alter() {
+    if (in.accept("type")) {
+      return new EnumParser(in).alter();
+    }
     if (in.accept("index")) {
       boolean ifExists = ifExists();
       RelationName name = in.relation();
@@ -114,10 +123,11 @@ final class DdlParser {
       throw SqlException.unsupported("the index method " + in.label());
     }
     List<Query.SortKey> parts = in.parenthesizedList(this::indexPart);
+    List<String> included = ColumnParser.included(in);
     in.accept("nulls", "distinct");
-    in.refuse("INCLUDE", "NULLS NOT DISTINCT", "WITH", "TABLESPACE");
+    in.refuse("NULLS NOT DISTINCT", "WITH", "TABLESPACE");
     return new Ddl.CreateIndex(
-        name, ifNotExists, unique, concurrently, table, parts, terms.termAfter("where"));
+        name, ifNotExists, unique, concurrently, table, parts, included, terms.termAfter("where"));
   }
 
   private Query.SortKey indexPart() {

@@ -5,6 +5,7 @@ import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -24,7 +25,7 @@ public final class Parser {
   private static final Set<String> OTHER_STATEMENTS =
       Names.words(
           """
-          analyse analyze call checkpoint close cluster comment declare do execute fetch grant import
+          analyse analyze call checkpoint close cluster declare execute fetch grant import
           listen load lock merge move notify prepare reassign refresh reindex revoke security
           unlisten vacuum
           """);
@@ -51,6 +52,14 @@ public final class Parser {
     return term;
   }
 
+  /** Parses the name of a type. */
+  public static TypeName parseType(String sql) {
+    Tokens in = new Tokens(sql);
+    TypeName type = new TypeParser(in).type();
+    in.require(in.at(Token.Kind.END));
+    return type;
+  }
+
   private static Statement statement(Tokens in) {
     if (QueryParser.isNext(in) || in.at("(")) {
       return new QueryParser(in).query();
@@ -66,6 +75,8 @@ public final class Parser {
       case "create" -> new DdlParser(in).create();
       case "alter" -> new DdlParser(in).alter();
       case "drop" -> new DdlParser(in).drop();
+      case "comment" -> new CommentParser(in).comment();
+      case "do" -> new EnumParser(in).block();
       case "begin" -> new SessionParser(in).begin();
       case "start" -> new SessionParser(in).start();
       case "commit", "end" -> new SessionParser(in).commit();

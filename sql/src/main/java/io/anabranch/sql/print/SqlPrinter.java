@@ -1,11 +1,14 @@
 package io.anabranch.sql.print;
 
+import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.parse.Names;
@@ -19,9 +22,47 @@ import java.util.stream.Stream;
 public final class SqlPrinter {
   private SqlPrinter() {}
 
-  /** Returns a script that creates every table and index, on PostgreSQL as on Anabranch. */
+  /** Returns a script that creates every object, on PostgreSQL as on Anabranch. */
   public static String schema(Schema schema) {
-    return schema.tables().stream().map(SqlPrinter::script).collect(Collectors.joining("\n"));
+    List<String> comments =
+        SchemaObject.allOf(schema)
+            .flatMap(object ->
+                Stream.ofNullable(schema.comments().get(object.id()))
+                    .map(text -> comment(object, text)))
+            .toList();
+    return Streams.concat(
+            Stream.of(lines(schema.types().stream().map(SqlPrinter::createType).toList())),
+            schema.tables().stream().map(SqlPrinter::script),
+            Stream.of(lines(comments)))
+        .filter(part -> !part.isEmpty())
+        .collect(Collectors.joining("\n"));
+  }
+
+  public static String createType(EnumType type) {
+    return "CREATE TYPE "
+        + identifier(type.name())
+        + " AS ENUM "
+        + type.labels().stream()
+            .map(label -> literal(label.text()))
+            .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  /** Returns the statement that sets a comment, or with an empty text removes it. */
+  public static String comment(SchemaObject object, String text) {
+    String name = identifier(object.name());
+    String table = object.table() == null ? "" : identifier(object.table().name());
+    String target =
+        switch (object.kind()) {
+          case TYPE, TABLE, INDEX -> name;
+          case COLUMN -> table + "." + name;
+          case CONSTRAINT -> name + " ON " + table;
+        };
+    return "COMMENT ON "
+        + object.kind()
+        + " "
+        + target
+        + " IS "
+        + (text.isEmpty() ? "NULL" : literal(text));
   }
 
   /**
@@ -179,18 +220,30 @@ public final class SqlPrinter {
 
   private static String parts(Table table, Index index) {
     return index.parts().stream()
-        .map(part -> {
-          boolean bare =
-              part.value() instanceof Expr.ColumnRef
-                  || (part.value() instanceof Expr.Call call && !Retyping.isOperator(call));
-          String value = expression(part.value(), table);
-          String nulls =
-              part.nullsFirst() == part.descending()
-                  ? ""
-                  : part.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
-          return (bare ? value : "(" + value + ")") + (part.descending() ? " DESC" : "") + nulls;
-        })
-        .collect(Collectors.joining(", ", "(", ")"));
+            .map(part -> {
+              boolean bare =
+                  part.value() instanceof Expr.ColumnRef
+                      || (part.value() instanceof Expr.Call call && !Retyping.isOperator(call));
+              String value = expression(part.value(), table);
+              String nulls =
+                  part.nullsFirst() == part.descending()
+                      ? ""
+                      : part.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+              return (bare ? value : "(" + value + ")")
+                  + (part.descending() ? " DESC" : "")
+                  + nulls;
+            })
+            .collect(Collectors.joining(", ", "(", ")"))
+        + included(table, index);
+  }
+
+  /** Returns an index's INCLUDE with a space before it, or nothing. */
+  public static String included(Table table, Index index) {
+    return index.included().isEmpty()
+        ? ""
+        : index.included().stream()
+            .map(column -> expression(column, table))
+            .collect(Collectors.joining(", ", " INCLUDE (", ")"));
   }
 
   private static String constraint(String name, String definition) {
@@ -214,7 +267,7 @@ public final class SqlPrinter {
     return Names.quote(name);
   }
 
-  static String literal(String text) {
+  public static String literal(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
 }

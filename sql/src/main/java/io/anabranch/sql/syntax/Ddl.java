@@ -1,6 +1,7 @@
 package io.anabranch.sql.syntax;
 
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.SchemaObject;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,10 @@ public sealed interface Ddl extends Statement {
       case CreateIndex _ -> "CREATE INDEX";
       case DropIndex _ -> "DROP INDEX";
       case RenameIndex _ -> "ALTER INDEX";
+      case CreateType create -> create.unlessExists() ? "DO" : "CREATE TYPE";
+      case AddEnumValue _, RenameEnumValue _, RenameType _ -> "ALTER TYPE";
+      case DropType _ -> "DROP TYPE";
+      case Comment _ -> "COMMENT";
     };
   }
 
@@ -42,6 +47,7 @@ public sealed interface Ddl extends Statement {
       boolean concurrently,
       RelationName table,
       List<Query.SortKey> parts,
+      List<String> included,
       @Nullable Term predicate)
       implements Ddl {}
 
@@ -51,6 +57,40 @@ public sealed interface Ddl extends Statement {
 
   /** ALTER INDEX ... RENAME TO. */
   record RenameIndex(RelationName name, boolean ifExists, String newName) implements Ddl {}
+
+  /**
+   * CREATE TYPE ... AS ENUM.
+   *
+   * @param unlessExists whether it stood in a DO block that ignores {@code duplicate_object}
+   */
+  record CreateType(RelationName name, List<String> labels, boolean unlessExists) implements Ddl {}
+
+  /** ALTER TYPE ... ADD VALUE, at the end if there is no neighbour. */
+  record AddEnumValue(
+      RelationName type,
+      String label,
+      boolean ifNotExists,
+      @Nullable String neighbour,
+      boolean before)
+      implements Ddl {}
+
+  /** ALTER TYPE ... RENAME VALUE. */
+  record RenameEnumValue(RelationName type, String label, String newLabel) implements Ddl {}
+
+  /** ALTER TYPE ... RENAME TO. */
+  record RenameType(RelationName type, String newName) implements Ddl {}
+
+  /** DROP TYPE. */
+  record DropType(List<RelationName> names, boolean ifExists, boolean cascade) implements Ddl {}
+
+  /**
+   * COMMENT ON. An empty text removes the comment.
+   *
+   * @param target the object, or the table of a column or constraint
+   * @param part that column or constraint, and otherwise empty
+   */
+  record Comment(SchemaObject.Kind kind, RelationName target, String part, String text)
+      implements Ddl {}
 
   /** A column of CREATE TABLE or ADD COLUMN. */
   record ColumnDefinition(
@@ -70,7 +110,8 @@ public sealed interface Ddl extends Statement {
   record PrimaryKey(@Nullable String name, List<String> columns) implements Constraint {}
 
   /** UNIQUE. */
-  record Unique(@Nullable String name, List<String> columns) implements Constraint {}
+  record Unique(@Nullable String name, List<String> columns, List<String> included)
+      implements Constraint {}
 
   /** CHECK. */
   record CheckCondition(@Nullable String name, Term condition) implements Constraint {}

@@ -60,7 +60,11 @@ class ParserTest {
           CREATE TABLE t (a text COLLATE "de_DE") | de_DE
           CREATE TABLE t (a int) PARTITION BY RANGE (a) | PARTITION BY
           CREATE INDEX ON t USING gin (a) | gin
-          CREATE INDEX ON t (a) INCLUDE (b) | INCLUDE
+          ALTER TABLE t ADD PRIMARY KEY (a) INCLUDE (b) | INCLUDE
+          CREATE TYPE t AS (a int) | a type that is not an enum
+          ALTER TYPE t OWNER TO u | OWNER TO
+          COMMENT ON SCHEMA public IS NULL | COMMENT ON SCHEMA
+          DO $$ BEGIN END $$ | DO
           ALTER TABLE t ADD CHECK (a > 0) NOT VALID | NOT VALID
           ALTER TABLE t OWNER TO u | OWNER
           SELECT DISTINCT ON (a) a FROM t | DISTINCT ON

@@ -1,0 +1,53 @@
+package io.anabranch.model.schema;
+
+import com.google.common.collect.Streams;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Anything that can have a comment. Ids of all kinds come from one counter, so they never collide.
+ *
+ * @param table the table that it is or is part of, or null for a type
+ */
+public record SchemaObject(Kind kind, long id, @Nullable Table table, String name) {
+  /** What an object is, by its word in COMMENT ON. */
+  public enum Kind {
+    TYPE,
+    TABLE,
+    COLUMN,
+    INDEX,
+    CONSTRAINT
+  }
+
+  /** A primary key or unique constraint shares its index's id, but has a comment of its own. */
+  public static long constraintOf(IndexId index) {
+    return -index.value();
+  }
+
+  public static Stream<SchemaObject> allOf(Schema schema) {
+    return Stream.concat(
+        schema.types().stream()
+            .map(type -> new SchemaObject(Kind.TYPE, type.id(), null, type.name())),
+        schema.tables().stream().flatMap(SchemaObject::allOf));
+  }
+
+  public static Stream<SchemaObject> allOf(Table table) {
+    Table.PrimaryKey key = table.primaryKey();
+    return Streams.concat(
+        Stream.of(new SchemaObject(Kind.TABLE, table.id().value(), table, table.name())),
+        table.columns().stream()
+            .map(
+                column -> new SchemaObject(Kind.COLUMN, column.id().value(), table, column.name())),
+        Stream.of(
+            new SchemaObject(Kind.INDEX, key.id().value(), table, key.name()),
+            new SchemaObject(Kind.CONSTRAINT, constraintOf(key.id()), table, key.name())),
+        table.indexes().stream()
+            .map(index -> new SchemaObject(Kind.INDEX, index.id().value(), table, index.name())),
+        table.indexes().stream()
+            .filter(Index::constraint)
+            .map(index ->
+                new SchemaObject(Kind.CONSTRAINT, constraintOf(index.id()), table, index.name())),
+        table.checks().stream()
+            .map(check -> new SchemaObject(Kind.CONSTRAINT, check.id(), table, check.name())));
+  }
+}

@@ -1,0 +1,50 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.TypeChange;
+import io.anabranch.model.type.EnumType;
+import io.anabranch.sql.bind.Binder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A schema's enum types while they are edited. */
+final class TypeDrafts implements Binder.Enums {
+  private final List<EnumType> base;
+  private final Map<String, EnumType> byName = new HashMap<>();
+
+  TypeDrafts(List<EnumType> base) {
+    this.base = base;
+    base.forEach(this::add);
+  }
+
+  @Override
+  public Optional<EnumType> findType(String name) {
+    return Optional.ofNullable(byName.get(name));
+  }
+
+  void add(EnumType type) {
+    byName.put(type.name(), type);
+  }
+
+  void remove(EnumType type) {
+    byName.remove(type.name());
+  }
+
+  /** In PostgreSQL each table is a type too, so it cannot have an enum's name. */
+  void requireFree(String name) {
+    if (byName.containsKey(name)) {
+      throw taken(name);
+    }
+  }
+
+  static SqlException taken(String name) {
+    return new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+  }
+
+  List<TypeChange> changes() {
+    return TypeChange.between(base, byName.values());
+  }
+}
