@@ -3,7 +3,6 @@ package io.anabranch.store;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
@@ -22,14 +21,11 @@ public sealed interface TreeDef {
    * background.
    *
    * @param added what the rows have in each column that the root lacked until then
-   * @param kept columns that only derived trees see, and that a later layout can show again
    */
   @WireTag(0x215b2e)
-  record Root(
-      Layout layout, @Nullable Map<ColumnId, Expr.Constant> added, @Nullable List<Slots.Kept> kept)
-      implements TreeDef {
+  record Root(Layout layout, @Nullable Map<ColumnId, Expr.Constant> added) implements TreeDef {
     public Root(Layout layout) {
-      this(layout, null, null);
+      this(layout, null);
     }
   }
 

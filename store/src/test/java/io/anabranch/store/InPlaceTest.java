@@ -10,7 +10,6 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
@@ -69,7 +68,6 @@ class InPlaceTest {
       table.write(400);
       ColumnId secret = table.shown.get(1);
       table.freeze();
-      table.keep(secret);
       table.write(50);
       List<String> values =
           table.rows.values().stream()
@@ -136,7 +134,6 @@ class InPlaceTest {
     private final Replica replica;
     private final RandomGenerator random;
     private final List<ColumnId> shown = new ArrayList<>();
-    private final Map<ColumnId, String> kept = new LinkedHashMap<>();
     private final TreeMap<Bytes, Map<ColumnId, Object>> rows = new TreeMap<>();
     private final Map<TreeId, TreeDef> trees = new LinkedHashMap<>();
     private final Map<FreezeId, Past> freezes = new LinkedHashMap<>();
@@ -156,14 +153,12 @@ class InPlaceTest {
         switch (random.nextInt(24)) {
           case 0, 1, 2 -> add();
           case 3, 4 -> any(others, this::drop);
-          case 5 -> any(others, this::keep);
-          case 6 -> any(kept.keySet(), this::drop);
-          case 7 -> any(kept.keySet(), this::showAgain);
+          case 5 -> any(others, this::move);
           case 8 -> freeze();
           case 9, 10 -> thaw();
-          case 11 -> copy(null, withKept());
+          case 11 -> copy(null, shown);
           case 12 -> any(freezes.keySet(), at -> copy(at, freezes.get(at).shown()));
-          case 13, 14 -> any(withKept(), this::index);
+          case 13, 14 -> any(shown, this::index);
           case 15 -> replica.crash();
           case 16 -> replica.store.flush();
           case 17 -> Replica.until(replica.store::settled);
@@ -180,14 +175,11 @@ class InPlaceTest {
       RowCodec codec = new RowCodec(layout(shown));
       List<Consumer<Batch>> writes = new ArrayList<>();
       for (int i = 0; i < count; i++) {
-        Map<ColumnId, Object> row = new HashMap<>(kept);
+        Map<ColumnId, Object> row = new HashMap<>();
         shown.forEach(column -> row.put(column, value()));
         row.put(KEY, random.nextLong(800));
         Bytes key = codec.key(encode(shown, row));
         Map<ColumnId, Object> old = random.nextInt(5) == 0 ? rows.remove(key) : rows.put(key, row);
-        if (old != null) {
-          kept.keySet().forEach(column -> row.put(column, old.get(column)));
-        }
         Bytes before = old == null ? null : encode(shown, old);
         Bytes after = rows.containsKey(key) ? encode(shown, row) : null;
         writes.add(batch -> {
@@ -219,7 +211,6 @@ class InPlaceTest {
 
     void drop(ColumnId column) {
       shown.remove(column);
-      kept.remove(column);
       trees.values().removeIf(tree -> readsLive(tree, column));
       define(Map.of());
     }
@@ -233,14 +224,8 @@ class InPlaceTest {
       };
     }
 
-    void keep(ColumnId column) {
+    private void move(ColumnId column) {
       shown.remove(column);
-      kept.put(column, value());
-      define(Map.of());
-    }
-
-    private void showAgain(ColumnId column) {
-      kept.remove(column);
       shown.add(random.nextInt(shown.size() + 1), column);
       define(Map.of());
     }
@@ -279,10 +264,14 @@ class InPlaceTest {
     }
 
     private void define(Map<ColumnId, Expr.Constant> added) {
-      List<Slots.Kept> hidden = new ArrayList<>();
-      kept.forEach(
-          (column, value) -> hidden.add(new Slots.Kept(column, Exprs.constant(Type.TEXT, value))));
-      trees.put(ROOT, new TreeDef.Root(layout(shown), added, hidden));
+      trees.replaceAll((_, tree) ->
+          tree instanceof TreeDef.Rows copy && copy.at() == null
+              ? new TreeDef.Rows(
+                  ROOT,
+                  null,
+                  new RowMapping(layout(shown), copy.mapping().to(), copy.mapping().values()))
+              : tree);
+      trees.put(ROOT, new TreeDef.Root(layout(shown), added));
       reshape();
     }
 
@@ -305,7 +294,7 @@ class InPlaceTest {
       }
     }
 
-    /** Takes the root into another store as a seed does, and shows its kept columns there. */
+    /** Takes the root into another store as a seed does. */
     void checkCopy(Path scratch) {
       replica.store.export(scratch.resolve("export"), List.of());
       try (Replica mirror = new Replica(scratch.resolve("mirror"))) {
@@ -314,20 +303,19 @@ class InPlaceTest {
         }
         mirror.reshape(Map.of(ROOT, trees.get(ROOT)));
         Replica.until(mirror.store::settled);
-        mirror.reshape(Map.of(ROOT, new TreeDef.Root(layout(withKept()))));
         try (Snapshot snapshot = mirror.ask(Store::snapshot)) {
           assertThat(Content.read(snapshot.tree(ROOT, null), KeyRange.ALL, false))
-              .isEqualTo(List.copyOf(content(withKept(), rows).entries().entrySet()));
+              .isEqualTo(List.copyOf(content(shown, rows).entries().entrySet()));
         }
       }
     }
 
     private Content expected(TreeDef tree) {
       if (tree instanceof TreeDef.Entries index) {
-        var encoder = new EntryEncoder(layout(withKept()), index.parts(), null);
+        var encoder = new EntryEncoder(layout(shown), index.parts(), null);
         Map<Bytes, Bytes> entries = new HashMap<>();
         rows.forEach(
-            (key, row) -> entries.put(encoder.encode(key, encode(withKept(), row)).bytes(), key));
+            (key, row) -> entries.put(encoder.encode(key, encode(shown, row)).bytes(), key));
         return Content.ofRoot(entries);
       }
       return tree instanceof TreeDef.Rows copy
@@ -341,10 +329,6 @@ class InPlaceTest {
       Map<Bytes, Bytes> encoded = new HashMap<>();
       rows.forEach((key, row) -> encoded.put(key, encode(columns, row)));
       return Content.ofRoot(encoded);
-    }
-
-    private List<ColumnId> withKept() {
-      return Stream.concat(shown.stream(), kept.keySet().stream()).toList();
     }
 
     private <T> void any(Collection<T> choices, Consumer<T> action) {

@@ -8,6 +8,7 @@ import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A table's change that needs no stored byte to change. Each column that stays keeps its bytes, and
- * each new one has the same value in every row.
+ * each new one has the same value in every row. A column may be narrowed only by an exact cast,
+ * which every row must then pass.
  *
  * <p>Replicas must agree on the answers for a switch that is already in their logs, so a change to
  * them needs a new flag in that switch.
@@ -31,13 +33,14 @@ public record InPlace(Table before, Table after, RowMapping rows) {
   /** Returns nothing if the change must write the rows anew. */
   public static Optional<InPlace> of(TableChange.Altered change) {
     RowMapping mapping = change.rows();
-    if (!change.before().id().equals(change.after().id()) || !mapping.keepsKey()) {
+    if (!change.before().id().equals(change.after().id())
+        || !mapping.from().key().equals(mapping.to().key())) {
       return Optional.empty();
     }
     List<Expr> values = new ArrayList<>();
     for (Map.Entry<ColumnId, Expr> column : mapping.valuesById().entrySet()) {
       Expr value = column.getValue();
-      if (Exprs.storedColumn(value).equals(Optional.of(column.getKey()))) {
+      if (sameBytes(value).equals(Optional.of(column.getKey()))) {
         values.add(value);
       } else if (mapping.from().findField(column.getKey()).isEmpty()
           && Conversions.isConstant(value)) {
@@ -80,9 +83,30 @@ public record InPlace(Table before, Table after, RowMapping rows) {
         .toList();
   }
 
+  /** Returns the values that fail on a row which its new type cannot hold. */
+  public List<Expr> narrowings() {
+    return rows.values().stream().filter(Expr.ExactCast.class::isInstance).toList();
+  }
+
+  /** Returns the column whose bytes a value has, wherever it does not fail. */
+  private static Optional<ColumnId> sameBytes(Expr value) {
+    return value instanceof Expr.ExactCast(Type type, Expr operand, _)
+            && onlyLimits(operand.type(), type)
+        ? Exprs.storedColumn(operand)
+        : Exprs.storedColumn(value);
+  }
+
+  /** A length pads a {@code char}, and a scale pads a {@code numeric} that had none. */
+  private static boolean onlyLimits(Type wide, Type narrow) {
+    boolean pads =
+        narrow.kind() == Type.Kind.CHAR || (wide.kind() == Type.Kind.NUMERIC && wide.length() < 0);
+    return Casts.keepsBytes(narrow, wide) && !pads;
+  }
+
   /** Returns whether the rows must be read, to check a constraint or to build an index. */
   boolean scans() {
     return !newChecks().isEmpty()
+        || !narrowings().isEmpty()
         || after.indexes().stream().anyMatch(index -> equalIndexes(index).isEmpty())
         || after.columns().stream()
             .anyMatch(column ->
@@ -120,10 +144,9 @@ public record InPlace(Table before, Table after, RowMapping rows) {
     return switch (node) {
       case Expr.IsNull(Expr operand) -> new Expr.IsNull(untyped(operand));
       case Expr.Compare(Expr.Comparison comparison, Expr left, Expr right)
-          when Exprs.storedColumn(left).isPresent() ->
+          when sameBytes(left).isPresent() ->
           new Expr.Compare(comparison, untyped(left), comparand(right));
-      case Expr.In(Expr operand, List<Expr> candidates)
-          when Exprs.storedColumn(operand).isPresent() ->
+      case Expr.In(Expr operand, List<Expr> candidates) when sameBytes(operand).isPresent() ->
           new Expr.In(untyped(operand), candidates.stream().map(InPlace::comparand).toList());
       default -> node;
     };
@@ -137,7 +160,7 @@ public record InPlace(Table before, Table after, RowMapping rows) {
   }
 
   private static Expr untyped(Expr value) {
-    return Exprs.storedColumn(value)
+    return sameBytes(value)
         .<Expr>map(column -> new Expr.ColumnRef(Type.UNKNOWN, column))
         .orElse(value);
   }

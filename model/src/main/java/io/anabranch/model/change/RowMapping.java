@@ -102,11 +102,6 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
     return of(from, next.to, both);
   }
 
-  /** Returns the same mapping from rows of a layout that has all the columns which it reads. */
-  public RowMapping reading(Layout layout) {
-    return new RowMapping(layout, to, values);
-  }
-
   /** Returns whether every row keeps its key's bytes. */
   public boolean keepsKey() {
     return Translator.keepsKey(this);

@@ -4,12 +4,9 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.anabranch.base.Bytes;
-import io.anabranch.model.schema.ColumnId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the rows that are stored in {@link Slots} into rows of the table's layout, and back. It is
@@ -37,13 +34,8 @@ public final class SlotCodec {
   /** For each slot, its field in the layout, or -1. */
   private final int[] fields;
 
-  /** For each kept slot, the field of a new row. */
-  private final @Nullable Bytes[] inserted;
-
-  /** Pairs of a first slot and the slot after the last. */
-  private final int[] shownRuns;
-
-  private final int[] runsWithKept;
+  /** The layout's columns, as pairs of a first slot and the slot after the last. */
+  private final int[] runs;
 
   public static SlotCodec of(Slots slots) {
     return COMPILED.getUnchecked(slots);
@@ -54,7 +46,6 @@ public final class SlotCodec {
     shownCount = slots.shown().size();
     absentStarts = new int[count + 1];
     fields = new int[count];
-    inserted = new Bytes[count];
     Buffer absents = new Buffer();
     int least = 0;
     for (int i = 0; i < count; i++) {
@@ -69,19 +60,12 @@ public final class SlotCodec {
     }
     required = least;
     absent = absents.toBytes().array();
-    slots
-        .kept()
-        .forEach(kept -> inserted[slots.placeOf(kept.column())] = Slots.stored(kept.inserted()));
-    shownRuns = runs(slots, slots.shown().stream());
-    runsWithKept =
-        runs(
-            slots,
-            Stream.concat(slots.shown().stream(), slots.kept().stream().map(Slots.Kept::column)));
+    runs = runs(slots);
   }
 
-  private static int[] runs(Slots slots, Stream<ColumnId> columns) {
+  private static int[] runs(Slots slots) {
     List<Integer> runs = new ArrayList<>();
-    for (int slot : columns.mapToInt(slots::placeOf).toArray()) {
+    for (int slot : slots.shown().stream().mapToInt(slots::placeOf).toArray()) {
       if (!runs.isEmpty() && runs.getLast() == slot) {
         runs.set(runs.size() - 1, slot + 1);
       } else {
@@ -91,25 +75,12 @@ public final class SlotCodec {
     return runs.stream().mapToInt(Integer::intValue).toArray();
   }
 
-  /** Returns a stored row in the table's layout. */
-  public Bytes shown(byte[] stored, int from, int length) {
-    return pick(shownRuns, stored, from, length);
-  }
-
   public Bytes shown(Bytes stored) {
     return shown(stored.array(), 0, stored.length());
   }
 
-  /** Returns a stored row in the layout that {@link Slots#withKept} gives. */
-  public Bytes withKept(byte[] stored, int from, int length) {
-    return pick(runsWithKept, stored, from, length);
-  }
-
-  public Bytes withKept(Bytes stored) {
-    return withKept(stored.array(), 0, stored.length());
-  }
-
-  private Bytes pick(int[] runs, byte[] stored, int from, int length) {
+  /** Returns a stored row in the table's layout. */
+  public Bytes shown(byte[] stored, int from, int length) {
     int[] starts = new int[count + 1];
     int present = RowFormat.split(stored, from, length, required, starts);
     int size = 1;
@@ -140,32 +111,18 @@ public final class SlotCodec {
     return at + to - from;
   }
 
-  /**
-   * Returns the stored form of a row of the table's layout.
-   *
-   * @param replaced the stored row whose kept values it takes over, or null for a new row
-   */
-  public Bytes stored(Bytes row, @Nullable Bytes replaced) {
+  /** Returns the stored form of a row of the table's layout. */
+  public Bytes stored(Bytes row) {
     RowView view = new RowView(shownCount).wrap(row);
-    int[] starts = new int[count + 1];
-    int present =
-        replaced == null
-            ? 0
-            : RowFormat.split(replaced.array(), 0, replaced.length(), required, starts);
     Buffer out = new Buffer();
     RowFormat.begin(out);
     int end = out.length();
     for (int slot = 0; slot < count; slot++) {
       int start = out.length();
-      Bytes fresh = inserted[slot];
       if (fields[slot] >= 0) {
         view.copyFields(fields[slot], fields[slot], out);
-      } else if (fresh != null && replaced == null) {
-        out.put(fresh.array());
-      } else if (fresh != null && replaced != null && slot < present) {
-        out.put(replaced.array(), starts[slot], starts[slot + 1] - starts[slot]);
       } else {
-        out.put(absent, absentStarts[slot], absentStarts[slot + 1] - absentStarts[slot]);
+        RowFormat.putNull(out);
       }
       if (!Arrays.equals(
           out.array(), start, out.length(), absent, absentStarts[slot], absentStarts[slot + 1])) {
@@ -177,6 +134,6 @@ public final class SlotCodec {
 
   /** Returns a stored row without the values of dropped columns. */
   public Bytes purged(Bytes stored) {
-    return stored(shown(stored), stored);
+    return stored(shown(stored));
   }
 }

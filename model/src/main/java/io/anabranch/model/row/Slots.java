@@ -7,10 +7,8 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +16,13 @@ import org.jspecify.annotations.Nullable;
  * takes a slot after all others, which older rows lack, and a dropped one leaves its slot unused.
  *
  * @param shown the columns of the table's layout, in its order
- * @param kept columns that are hidden, but whose values outlast updates
  */
-public record Slots(List<Slot> slots, List<ColumnId> shown, List<Kept> kept) {
+public record Slots(List<Slot> slots, List<ColumnId> shown) {
   private static final Slot DROPPED = new Slot(null, stored(Exprs.NULL));
 
   public Slots {
     slots = List.copyOf(slots);
     shown = List.copyOf(shown);
-    kept = List.copyOf(kept);
   }
 
   /**
@@ -37,13 +33,10 @@ public record Slots(List<Slot> slots, List<ColumnId> shown, List<Kept> kept) {
    */
   public record Slot(@Nullable ColumnId column, @Nullable Bytes absent) {}
 
-  /** A hidden column, and the value that a new row has in it. */
-  public record Kept(ColumnId column, Expr.Constant inserted) {}
-
   /** Returns the slots of rows that were all written in one layout. */
   public static Slots of(Layout layout) {
     List<ColumnId> columns = columns(layout);
-    return new Slots(columns.stream().map(id -> new Slot(id, null)).toList(), columns, List.of());
+    return new Slots(columns.stream().map(id -> new Slot(id, null)).toList(), columns);
   }
 
   /**
@@ -51,22 +44,19 @@ public record Slots(List<Slot> slots, List<ColumnId> shown, List<Kept> kept) {
    *
    * @param added what the present rows have in each new column
    */
-  public Slots under(Layout layout, Map<ColumnId, Expr.Constant> added, List<Kept> hidden) {
-    List<ColumnId> wanted =
-        Stream.concat(columns(layout).stream(), hidden.stream().map(Kept::column)).toList();
-    Map<ColumnId, Expr.Constant> values = new HashMap<>(added);
-    hidden.forEach(column -> values.putIfAbsent(column.column(), column.inserted()));
+  public Slots under(Layout layout, Map<ColumnId, Expr.Constant> added) {
+    List<ColumnId> wanted = columns(layout);
     List<Slot> next = new ArrayList<>();
     slots.forEach(
         slot -> next.add(slot.column() != null && wanted.contains(slot.column()) ? slot : DROPPED));
     for (ColumnId column : wanted) {
       if (placeOf(column) < 0) {
-        Expr.Constant value = values.get(column);
+        Expr.Constant value = added.get(column);
         Preconditions.checkArgument(value != null, "the rows have no value for %s", column);
         next.add(new Slot(column, stored(value)));
       }
     }
-    return new Slots(next, columns(layout), hidden);
+    return new Slots(next, wanted);
   }
 
   /** Returns the slots once no row has a dropped value, and so none has an unused last slot. */
@@ -75,18 +65,11 @@ public record Slots(List<Slot> slots, List<ColumnId> shown, List<Kept> kept) {
     while (slots.get(end - 1).column() == null) {
       end--;
     }
-    return new Slots(slots.subList(0, end), shown, kept);
+    return new Slots(slots.subList(0, end), shown);
   }
 
   public long dropped() {
     return slots.stream().filter(slot -> slot.column() == null).count();
-  }
-
-  /** Returns the table's layout, followed by the kept columns. */
-  public Layout withKept(Layout layout) {
-    List<Layout.Field> fields = new ArrayList<>(layout.fields());
-    kept.forEach(column -> fields.add(new Layout.Field(column.column(), column.inserted().type())));
-    return new Layout(fields, layout.key());
   }
 
   /** Returns a column's slot, or -1. */
@@ -99,7 +82,7 @@ public record Slots(List<Slot> slots, List<ColumnId> shown, List<Kept> kept) {
     return -1;
   }
 
-  static Bytes stored(Expr.Constant value) {
+  private static Bytes stored(Expr.Constant value) {
     Buffer field = new Buffer();
     RowFormat.put(value.type(), Exprs.value(value), field);
     return field.toBytes();

@@ -34,7 +34,7 @@ final class Pipeline {
 
   /** Returns the sink that takes the source's stored rows, in key order, to the members. */
   Sink source() {
-    Sink members = childrenOf(build.source(), build.layoutWithKept());
+    Sink members = childrenOf(build.source(), build.layout());
     if (build.slots() == null) {
       return members;
     }
@@ -43,7 +43,7 @@ final class Pipeline {
     return rows -> {
       byte[] data = rows.data();
       for (int i = 0; i < rows.count(); i++) {
-        Bytes row = codec.withKept(data, rows.split(i), rows.start(i + 1) - rows.split(i));
+        Bytes row = codec.shown(data, rows.split(i), rows.start(i + 1) - rows.split(i));
         out.add(data, rows.start(i), rows.keyLength(i), row.array(), 0, row.length());
       }
       out.flush();
@@ -65,14 +65,14 @@ final class Pipeline {
 
   private Sink member(Build.Member member, Layout source) {
     return switch (member.definition()) {
-      case TreeDef.Rows rows -> rows(member, rows, source);
+      case TreeDef.Rows rows -> rows(member, rows);
       case TreeDef.Entries entries -> entries(member, entries, source);
       case TreeDef.Rule rule -> rule(member, new RuleTest(rule, source));
     };
   }
 
-  private Sink rows(Build.Member member, TreeDef.Rows definition, Layout source) {
-    Translator translator = new Translator(definition.mapping().reading(source));
+  private Sink rows(Build.Member member, TreeDef.Rows definition) {
+    Translator translator = new Translator(definition.mapping());
     Outlet misfits = misfits(member);
     boolean keepsKey = Translator.keepsKey(definition.mapping());
     Outlet out =

@@ -39,11 +39,6 @@ public record Build(
     return members.getFirst().definition().at() == null;
   }
 
-  /** Returns the layout in which the members get the source's rows. */
-  public Layout layoutWithKept() {
-    return slots == null ? layout : slots.withKept(layout);
-  }
-
   public List<Member> childrenOf(TreeId parent) {
     return members.stream().filter(member -> member.definition().source().equals(parent)).toList();
   }

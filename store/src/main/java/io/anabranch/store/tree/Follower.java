@@ -31,8 +31,8 @@ interface Follower {
         follower.follow(
             writer,
             key,
-            before == null ? null : codec.withKept(before),
-            after == null ? null : codec.withKept(after));
+            before == null ? null : codec.shown(before),
+            after == null ? null : codec.shown(after));
   }
 
   /**
@@ -56,9 +56,8 @@ interface Follower {
       Follower children) {
     return switch (definition) {
       case TreeDef.Rows rows when spaces.form() == Spaces.Form.REKEYED_ROWS ->
-          new RekeyedRowsFollower(rows.mapping().reading(source), spaces, children);
-      case TreeDef.Rows rows ->
-          new RowsFollower(rows.mapping().reading(source), spaces, redefined, children);
+          new RekeyedRowsFollower(rows, spaces, children);
+      case TreeDef.Rows rows -> new RowsFollower(rows, spaces, redefined, children);
       case TreeDef.Entries entries -> new IndexFollower(entries, source, spaces);
       case TreeDef.Rule rule -> {
         RuleTest test = new RuleTest(rule, source);

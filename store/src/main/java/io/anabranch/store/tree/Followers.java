@@ -41,7 +41,7 @@ final class Followers {
         complete.add(
             Follower.of(
                 (TreeDef.Derived) child.definition(),
-                slots == null ? layout : slots.withKept(layout),
+                layout,
                 child.spaces(),
                 child.redefined(),
                 of(id)));
@@ -76,7 +76,7 @@ final class Followers {
                     (writer, key, before, after) ->
                         writer.count(build.consumed(), key, before, after),
                     Follower.ofStored(
-                        build.slots(), members(build, build.source(), build.layoutWithKept())))));
+                        build.slots(), members(build, build.source(), build.layout())))));
   }
 
   private static Follower members(Build build, TreeId parent, Layout layout) {

@@ -1,8 +1,8 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
+import io.anabranch.store.TreeDef;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Writes;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,8 @@ final class RekeyedRowsFollower implements Follower {
   private final Spaces spaces;
   private final Follower children;
 
-  RekeyedRowsFollower(RowMapping mapping, Spaces spaces, Follower children) {
-    translator = new Translator(mapping);
+  RekeyedRowsFollower(TreeDef.Rows definition, Spaces spaces, Follower children) {
+    translator = new Translator(definition.mapping());
     this.spaces = spaces;
     this.children = children;
   }

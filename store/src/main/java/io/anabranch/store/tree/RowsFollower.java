@@ -1,9 +1,9 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.Buffer;
+import io.anabranch.store.TreeDef;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps translated rows that have their source's keys. */
@@ -14,8 +14,8 @@ final class RowsFollower implements Follower {
   private final Follower children;
   private final Buffer row = new Buffer();
 
-  RowsFollower(RowMapping mapping, Spaces spaces, boolean redefined, Follower children) {
-    translator = new Translator(mapping);
+  RowsFollower(TreeDef.Rows definition, Spaces spaces, boolean redefined, Follower children) {
+    translator = new Translator(definition.mapping());
     this.spaces = spaces;
     this.redefined = redefined;
     this.children = children;

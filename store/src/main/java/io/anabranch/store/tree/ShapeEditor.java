@@ -130,40 +130,32 @@ final class ShapeEditor {
     Spaces staged = staging.take(writer.writes(), id);
     if (staged != null) {
       adopted.add(id);
+      return new Tree(
+          definition, definition instanceof TreeDef.Root ? asRoot(staged) : staged, true);
     }
-    if (!(definition instanceof TreeDef.Root root)) {
-      return new Tree(definition, staged, staged != null);
-    }
-    Spaces spaces = staged != null ? asRoot(staged) : Spaces.allocate(root, writer::newTreeSpace);
-    return new Tree(root, under(root, root.layout(), spaces), staged != null);
+    return new Tree(
+        definition,
+        definition instanceof TreeDef.Root
+            ? Spaces.allocate(definition, writer::newTreeSpace)
+            : null,
+        false);
   }
 
   private Tree redefine(TreeId id, Tree present, TreeDef definition) {
     Spaces spaces = present.spaces();
-    if (spaces == null) {
-      if (definition instanceof TreeDef.Root) {
-        throw new IllegalStateException(id + " cannot become a root before it is complete");
-      }
-      return new Tree(definition, null, false);
+    if (!(definition instanceof TreeDef.Root root)) {
+      return new Tree(definition, spaces, spaces != null);
     }
-    Spaces next =
-        switch (definition) {
-          case TreeDef.Root root when present.definition() instanceof TreeDef.Root old ->
-              under(root, old.layout(), spaces);
-          case TreeDef.Root root -> under(root, root.layout(), asRoot(spaces));
-          case TreeDef.Rows rows when spaces.slots() != null ->
-              spaces.under(rows.mapping().to(), rows.mapping().to(), Map.of(), List.of());
-          case TreeDef.Derived _ -> spaces;
-        };
-    return new Tree(definition, next, true);
-  }
-
-  private static Spaces under(TreeDef.Root root, Layout old, Spaces spaces) {
-    return spaces.under(
-        old,
-        root.layout(),
-        Objects.requireNonNullElse(root.added(), Map.of()),
-        Objects.requireNonNullElse(root.kept(), List.of()));
+    if (spaces == null) {
+      throw new IllegalStateException(id + " cannot become a root before it is complete");
+    }
+    return new Tree(
+        root,
+        present.definition() instanceof TreeDef.Root old
+            ? spaces.under(
+                old.layout(), root.layout(), Objects.requireNonNullElse(root.added(), Map.of()))
+            : asRoot(spaces),
+        true);
   }
 
   private Spaces asRoot(Spaces spaces) {

@@ -67,10 +67,9 @@ public record Spaces(
   }
 
   /** Returns the same stored rows, which had one layout, under another. */
-  Spaces under(
-      Layout old, Layout layout, Map<ColumnId, Expr.Constant> added, List<Slots.Kept> kept) {
+  Spaces under(Layout old, Layout layout, Map<ColumnId, Expr.Constant> added) {
     Slots present = slots == null ? Slots.of(old) : slots;
-    Slots next = present.under(layout, added, kept);
+    Slots next = present.under(layout, added);
     return with(layout, next, next.dropped() > present.dropped() ? Bytes.EMPTY : unpurgedFrom);
   }
 
@@ -85,9 +84,8 @@ public record Spaces(
         form, entries, misfits, claims, next.equals(Slots.of(layout)) ? null : next, unpurged);
   }
 
-  /** Returns whether the row with a key may hold values that its readers do not see. */
-  boolean mayHideValues(Bytes key) {
-    return (slots != null && !slots.kept().isEmpty())
-        || (unpurgedFrom != null && key.compareTo(unpurgedFrom) >= 0);
+  /** Returns whether the row with a key may hold dropped values. */
+  boolean isUnpurged(Bytes key) {
+    return unpurgedFrom != null && key.compareTo(unpurgedFrom) >= 0;
   }
 }

@@ -99,9 +99,9 @@ public final class Writer {
     if (tree.slots() != null) {
       SlotCodec codec = SlotCodec.of(tree.slots());
       if (before != null) {
-        old = tree.mayHideValues(key) ? get(tree.entries(), key) : codec.stored(before, null);
+        old = tree.isUnpurged(key) ? get(tree.entries(), key) : codec.stored(before);
       }
-      next = after == null ? null : codec.stored(after, old);
+      next = after == null ? null : codec.stored(after);
     }
     if (change(tree.entries(), key, old, next)) {
       followers.follow(this, key, old, next);
