@@ -60,7 +60,8 @@ function feedCard(status) {
     "Own rows": count(status.own_rows),
   };
   const problem = status.problem && note("warn", status.problem);
-  return card("Feed", problem, figures(totals), scrolling(table(columns, status.shards)));
+  const rebased = status.rebased && quiet(`Rebased when production rewrote ${status.rebased.tables.join(", ")}.`);
+  return card("Feed", problem, rebased, figures(totals), scrolling(table(columns, status.shards)));
 }
 
 export async function branchPage(context, name) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     index of the branch
  * @param clusterDiskBytes what the mirror and all branches take, counting one replica of each shard
  * @param problem why it is not being fed
+ * @param rebased the last time that it was rebased unasked, if ever
  */
 public record BranchStatus(
     String name,
@@ -21,7 +22,11 @@ public record BranchStatus(
     String owner,
     @Nullable String expiresAt,
     long clusterDiskBytes,
-    @Nullable String problem) {
+    @Nullable String problem,
+    @Nullable Rebased rebased) {
+  /** A rebase that production's rewrite of some tables brought about. */
+  public record Rebased(String at, List<String> tables) {}
+
   /** The branch on one shard. The applied position is P. */
   public record Shard(
       int shard,

@@ -41,6 +41,7 @@ final class Reports {
   }
 
   static String branch(BranchStatus status) {
+    BranchStatus.Rebased rebased = status.rebased();
     return "%s is %s, with %s misfit rows and %s rows of its own.\n"
             .formatted(
                 status.name(),
@@ -48,6 +49,10 @@ final class Reports {
                 Words.count(status.misfitRows()),
                 Words.count(status.ownRows()))
         + (status.building() ? "It is building tables or indexes.\n" : "")
+        + (rebased == null
+            ? ""
+            : "It was rebased at %s, when production rewrote %s.\n"
+                .formatted(rebased.at(), Words.plain(String.join(", ", rebased.tables()))))
         + (status.problem() == null ? "" : "Problem: " + Words.plain(status.problem()) + "\n")
         + Words.table(
             "SHARD,START,APPLIED,PRODUCTION,LAG MS",

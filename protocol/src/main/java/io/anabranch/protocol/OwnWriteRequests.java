@@ -4,6 +4,7 @@ import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,15 @@ public final class OwnWriteRequests {
    *
    * @param rowsByTable the rows written or deleted, for each table that has any
    */
-  public record Summary(Map<String, Long> rowsByTable, List<Backfill> backfills) {}
+  public record Summary(Map<String, Long> rowsByTable, List<Backfill> backfills) {
+    /** Adds up the rows of several shards, in the order of the tables' names. */
+    public static Map<String, Long> rowsByTable(List<Summary> shards) {
+      Map<String, Long> rows = new TreeMap<>();
+      shards.forEach(shard ->
+          shard.rowsByTable.forEach((table, count) -> rows.merge(table, count, Long::sum)));
+      return rows;
+    }
+  }
 
   /**
    * A {@link KeylessUpdate} of columns that the branch added or retyped, by their present names.

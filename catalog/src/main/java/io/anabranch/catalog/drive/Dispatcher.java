@@ -101,6 +101,7 @@ public final class Dispatcher {
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
         case Task.RunDdl ddl -> new SchemaDriver(leader, guard, task).ddl(ddl);
         case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();
+        case Task.Follow _ -> new SchemaDriver(leader, guard, task).follow();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
         case Task.RunMerge(long mergeId) -> new MergeDriver(leader, guard, task, mergeId).run();
       }

@@ -4,7 +4,6 @@ import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
-import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
@@ -115,7 +114,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     MergeResult diff = draft.state().diff(draft.state().branch(merge().branch()));
-    draft.add(new Edit.ChangeProduction(change.plan().change()));
+    draft.changeProduction(change.plan().change());
     complete(draft, diff, report);
   }
 

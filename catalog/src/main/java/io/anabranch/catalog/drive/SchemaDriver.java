@@ -5,9 +5,9 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
-import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Switch;
@@ -17,9 +17,12 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.OwnWriteRequests.Summarize;
+import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.sql.edit.EditContext;
@@ -30,6 +33,7 @@ import io.anabranch.sql.syntax.Parsed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -82,20 +86,39 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   void rebase() {
+    run(() -> term.update(this::planRebase));
+  }
+
+  void follow() {
     run(() -> {
-      CatalogState state = term.state();
-      Branch branch = state.branch(database);
-      long version = state.production().current().version();
-      if (branch.definition().baseVersion() == version) {
-        term.update(draft -> draft.end(task.done()));
-        return;
-      }
-      MergeResult diff = state.diff(branch);
-      if (!diff.isClean()) {
-        throw new Stopped(Refusals.conflict(branch.name(), diff));
-      }
-      plan(diff.forBranch(), new SwitchPlan.Anchor(version, diff.forProduction()), null, List.of());
+      Map<String, Long> ownRows =
+          Summary.rowsByTable(leader.branches().askAll(new Summarize(database)));
+      term.update(draft -> {
+        var bystander = new Bystander(draft.state(), draft.state().branch(database));
+        if (!bystander.rewritten().isEmpty() && bystander.mayBeRebased(ownRows)) {
+          planRebase(draft);
+        } else {
+          draft.end(task.done());
+        }
+      });
     });
+  }
+
+  private void planRebase(Draft draft) {
+    CatalogState state = draft.state();
+    Branch branch = state.branch(database);
+    long version = state.production().current().version();
+    if (branch.definition().baseVersion() == version) {
+      draft.end(task.done());
+      return;
+    }
+    MergeResult diff = state.diff(branch);
+    if (!diff.isClean()) {
+      throw new Stopped(Refusals.conflict(branch.name(), diff));
+    }
+    var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
+    var plan = new SwitchPlan(branch.definition().version(), diff.forBranch(), anchor);
+    draft.put(new Switch(draft.nextNumber(), database, plan, List.of()));
   }
 
   void reset() {
@@ -264,11 +287,14 @@ final class SchemaDriver implements SwitchDriver.Owner {
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     SwitchPlan.Anchor anchor = change.plan().anchor();
     if (anchor == null) {
-      draft.add(new Edit.ChangeProduction(change.plan().change()));
+      draft.changeProduction(change.plan().change());
     } else if (task.command() instanceof Task.RunDdl) {
       recordEdit(draft, anchor);
     } else {
       Branch branch = draft.state().branch(database);
+      if (task.command() instanceof Task.Follow) {
+        branch = noteFollowed(draft, branch);
+      }
       draft.put(branch.with(branch.definition().rebased(anchor)));
     }
     if (task.command() instanceof Task.RunDdl ddl) {
@@ -279,6 +305,17 @@ final class SchemaDriver implements SwitchDriver.Owner {
           Ascii.truncate(String.join(";\n", ddl.statements()), AUDITED_CHARACTERS, "..."));
     }
     draft.end(task.done(change.plan().fromVersion() + 1, change.notices()));
+  }
+
+  private Branch noteFollowed(Draft draft, Branch branch) {
+    List<String> tables =
+        new Bystander(draft.state(), branch).rewritten().stream().map(Table::name).toList();
+    draft.audit(
+        task.user(),
+        "branch.rebase",
+        branch.name(),
+        "production rewrote " + String.join(", ", tables));
+    return branch.with(new Branch.Rebased(draft.now(), tables));
   }
 
   private void recordEdit(Draft draft, SwitchPlan.Anchor anchor) {

@@ -72,6 +72,7 @@ final class BranchCommands {
                   Branch.Phase.SEEDING,
                   Branch.Definition.unedited(state.production().current().version()),
                   0,
+                  null,
                   null);
           draft.put(branch);
           draft.put(

@@ -13,6 +13,7 @@ import io.anabranch.api.Verification;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
@@ -142,6 +143,7 @@ final class BranchReports {
             .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard)))
             .toList();
     BranchState fed = stateOf(state, branch, reportsOn(branch, reports));
+    Branch.Rebased rebased = branch.rebased();
     return new BranchStatus(
         name,
         fed,
@@ -152,7 +154,10 @@ final class BranchReports {
         branch.created().user(),
         expiry(branch),
         reports.stream().mapToLong(ShardReport::diskBytes).sum(),
-        problem(state, branch, fed, reports));
+        problem(state, branch, fed, reports),
+        rebased == null
+            ? null
+            : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()));
   }
 
   private static BranchStatus.Shard shardStatus(Branch branch, int shard, ShardReport report) {
@@ -270,8 +275,16 @@ final class BranchReports {
     };
   }
 
-  /** A branch may hold for a moment at its own merge's swap, which nobody need act on. */
+  /**
+   * A branch may hold for a moment at a swap after which it is rebased. Nobody need act on that.
+   */
   private static boolean isBeingRebased(CatalogState state, Branch branch) {
+    Branch present = state.branches().get(branch.id());
+    if (present != null
+        && (present.definition().baseVersion() != branch.definition().baseVersion()
+            || new Bystander(state, present).awaitsRebase())) {
+      return true;
+    }
     return state
         .latestMerge(branch.id())
         .filter(merge ->

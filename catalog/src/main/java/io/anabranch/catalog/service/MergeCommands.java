@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens, approves, applies and cancels merges. Repeating any of these has no second effect. */
 final class MergeCommands {
+  private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(10);
+
   private final Leader leader;
   private final Term term;
   private final Reviewer reviewer;
@@ -167,7 +169,13 @@ final class MergeCommands {
     }
   }
 
+  private static boolean isFollowing(CatalogState state, Branch branch) {
+    return state.switches().containsKey(branch.id())
+        && state.queue(branch.id()).getFirst().command() instanceof Task.Follow;
+  }
+
   void apply(Caller caller, String name, boolean postponeSwap) {
+    term.awaitUntil(state -> !isFollowing(state, Guards.branch(state, name)), FOLLOW_PATIENCE);
     refreshReview(name);
     term.update(draft -> {
       Branch branch = Guards.branch(draft.state(), name);
@@ -189,8 +197,12 @@ final class MergeCommands {
         carryOn(draft, caller, merge, postponeSwap, swaps ? "merge.swap" : "merge.apply");
         return;
       }
-      if (draft.state().queue(branch.id()).stream()
-          .anyMatch(task -> task.command() instanceof Task.SwitchCommand)) {
+      // A rebase that nobody asked for is called off by the merge, unless it has begun.
+      if (isFollowing(draft.state(), branch)
+          || draft.state().queue(branch.id()).stream()
+              .map(Task::command)
+              .anyMatch(command ->
+                  command instanceof Task.SwitchCommand && !(command instanceof Task.Follow))) {
         throw Guards.refused("the schema of branch " + name + " is being changed");
       }
       draft.put(merge.applied(new Act(caller.name(), draft.now()), postponeSwap));

@@ -1,8 +1,5 @@
 package io.anabranch.catalog.service;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.summingLong;
-
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
 import io.anabranch.catalog.drive.Leader;
@@ -28,7 +25,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -123,10 +119,7 @@ final class Reviewer {
     List<Misfit.Listing> misfits =
         shards.askAll(
             new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, /* forMerge= */ true));
-    Map<String, Long> own =
-        summaries.stream()
-            .flatMap(summary -> summary.rowsByTable().entrySet().stream())
-            .collect(groupingBy(Map.Entry::getKey, TreeMap::new, summingLong(Map.Entry::getValue)));
+    Map<String, Long> own = Summary.rowsByTable(summaries);
     return new Review.Rows(
         own.entrySet().stream()
             .map(table -> new MergeStatus.OwnRows(table.getKey(), table.getValue()))

@@ -6,6 +6,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowsPerSecond how fast its last large DDL rebuilt rows, or 0
  * @param countedAge if it expires, how long leaders have seen it live; null until they have
+ * @param rebased the last time that it was rebased unasked, if ever
  */
 public record Branch(
     DatabaseId id,
@@ -24,7 +26,11 @@ public record Branch(
     Phase phase,
     Definition definition,
     long rowsPerSecond,
-    @Nullable Duration countedAge) {
+    @Nullable Duration countedAge,
+    @Nullable Rebased rebased) {
+  /** A rebase that production's rewrite of some tables brought about. */
+  public record Rebased(Instant time, List<String> tables) {}
+
   /** What the catalog has last brought about. Only the shards know whether it needs a rebase. */
   public enum Phase {
     @WireTag(0x8a36cd)
@@ -75,11 +81,12 @@ public record Branch(
         phase == Phase.DROPPING ? phase : next,
         definition,
         rowsPerSecond,
-        countedAge);
+        countedAge,
+        rebased);
   }
 
   public Branch with(Definition next) {
-    return new Branch(id, name, created, expires, phase, next, rowsPerSecond, countedAge);
+    return new Branch(id, name, created, expires, phase, next, rowsPerSecond, countedAge, rebased);
   }
 
   public Duration age() {
@@ -87,6 +94,11 @@ public record Branch(
   }
 
   public Branch withAge(Duration age) {
-    return new Branch(id, name, created, expires, phase, definition, rowsPerSecond, age);
+    return new Branch(id, name, created, expires, phase, definition, rowsPerSecond, age, rebased);
+  }
+
+  public Branch with(Rebased latest) {
+    return new Branch(
+        id, name, created, expires, phase, definition, rowsPerSecond, countedAge, latest);
   }
 }

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.api.AuditLog;
+import io.anabranch.model.change.SchemaChange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,23 @@ public final class Draft {
 
   public void end(Task.Result result) {
     add(new Edit.EndTask(result));
+  }
+
+  /** Moves production's schema on, and queues the rebases that this calls for. */
+  public void changeProduction(SchemaChange change) {
+    add(new Edit.ChangeProduction(change));
+    long version = state().production().current().version();
+    for (Branch branch : List.copyOf(state().branches().values())) {
+      // One that is not yet at the head of its queue will take in this change too.
+      boolean queued =
+          state().queue(branch.id()).stream()
+              .skip(1)
+              .anyMatch(task -> task.command() instanceof Task.Follow);
+      if (!queued && new Bystander(state(), branch).isRebasedBy(change)) {
+        String id = "follow-%d-%d".formatted(branch.id().value(), version);
+        put(new Task(id, branch, Bystander.SYSTEM_USER, new Task.Follow()));
+      }
+    }
   }
 
   /** Ends a task that is still waiting, and asks one that runs to stop. */

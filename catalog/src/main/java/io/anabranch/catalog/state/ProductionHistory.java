@@ -38,7 +38,7 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
     return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current);
   }
 
-  private List<SchemaChange> changesSince(long version) {
+  List<SchemaChange> changesSince(long version) {
     return changes.subList(indexOf(version), changes.size());
   }
 

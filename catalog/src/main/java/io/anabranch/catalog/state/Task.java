@@ -68,6 +68,10 @@ public record Task(
   @WireTag(0x5aa376)
   public record Rebase() implements SwitchCommand {}
 
+  /** Rebases a {@link Bystander} that production's rewrite has held, if that is harmless. */
+  @WireTag(0x5b2f01)
+  public record Follow() implements SwitchCommand {}
+
   /** Takes a merged branch to the version of production's schema that its merge made. */
   @WireTag(0xe7628a)
   public record Adopt(long productionVersion, SchemaChange change) implements SwitchCommand {}

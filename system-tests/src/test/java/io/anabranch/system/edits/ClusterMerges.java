@@ -101,6 +101,11 @@ final class ClusterMerges implements MergeSubject, AutoCloseable {
   }
 
   @Override
+  public boolean rebasedItself(String branch) {
+    return control.rebasedItself(branch);
+  }
+
+  @Override
   public Table table(String database) {
     TrackedSchema printed = new TrackedSchema();
     printed.apply(control.schema(database));

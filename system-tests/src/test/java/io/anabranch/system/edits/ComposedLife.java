@@ -109,6 +109,11 @@ final class ComposedLife {
       if (!merge(waiting.remove(random.below(3) == 0 ? random.below(waiting.size()) : 0))) {
         return false;
       }
+      for (String name : names) {
+        if (subject.rebasedItself(name)) {
+          rebase(name);
+        }
+      }
       write(production, 5);
       for (String name : waiting) {
         if (random.below(3) == 0) {

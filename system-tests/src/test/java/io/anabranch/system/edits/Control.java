@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
+import io.anabranch.api.BranchStatus;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
@@ -18,7 +19,9 @@ import io.anabranch.node.ClusterCredentials;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Drives branches and merges through the HTTP API, which is many times faster than a process for
@@ -26,6 +29,7 @@ import java.util.List;
  */
 final class Control {
   private final ApiClient api;
+  private final Map<String, BranchStatus.Rebased> rebases = new HashMap<>();
   private final List<String> story = new ArrayList<>();
 
   Control(TestCluster cluster) throws IOException {
@@ -73,6 +77,15 @@ final class Control {
   /** Returns false if the branch is not being fed. */
   boolean catchUp(String branch) {
     return attempt("wait", branch, () -> api.waitForBranch(branch));
+  }
+
+  /**
+   * Waits until that is decided, and returns whether a merge had the branch rebased since the last
+   * call.
+   */
+  boolean rebasedItself(String branch) {
+    BranchStatus.Rebased latest = catchUp(branch) ? api.branchStatus(branch).rebased() : null;
+    return latest != null && !latest.equals(rebases.put(branch, latest));
   }
 
   void verify(String branch) {

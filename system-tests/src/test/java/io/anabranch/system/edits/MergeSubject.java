@@ -33,6 +33,11 @@ interface MergeSubject {
 
   Outcome rebase(String branch);
 
+  /** Returns whether the last merge had a branch rebased unasked. */
+  default boolean rebasedItself(String branch) {
+    return false;
+  }
+
   Table table(String database);
 
   /** Returns columns of the rows that were written in a database itself, ordered by number. */

@@ -188,7 +188,7 @@ final class Model implements AutoCloseable {
 
   /**
    * Merges another branch with those of the edits that production's rows allow. The branch must not
-   * notice, unless something is dropped.
+   * notice, unless something is dropped or it says that it was rebased.
    */
   void mergeAnother(int count, Supplier<String> edits) throws SQLException {
     expectBranch();
@@ -213,8 +213,9 @@ final class Model implements AutoCloseable {
     }
     control.drop("other");
     steps.clear();
-    control.catchUp(BRANCH);
-    if (isPaused()
+    if (control.rebasedItself(BRANCH)) {
+      assertThat(isPaused()).as(control::story).isFalse();
+    } else if (isPaused()
         || productionLog.stream()
             .skip(known)
             .noneMatch(sql -> sql.matches(".*DROP (COLUMN|TABLE).*"))) {

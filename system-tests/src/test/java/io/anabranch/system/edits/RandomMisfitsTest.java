@@ -231,6 +231,11 @@ class RandomMisfitsTest {
       }
     }
     control.drop("other");
+    if (control.rebasedItself(BRANCH)) {
+      assertThat(held).as(control::story).isNotNull();
+      assertThat(paused).as(control::story).isNull();
+      rebase();
+    }
   }
 
   /**

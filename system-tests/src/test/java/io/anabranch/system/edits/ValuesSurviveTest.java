@@ -2,6 +2,7 @@ package io.anabranch.system.edits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
@@ -9,6 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The ways in which online schema changes are known to damage values, and what branches see of each
@@ -232,6 +235,42 @@ class ValuesSurviveTest {
     assertThat(cluster.query(name, "TABLE " + name)).containsExactlyInAnyOrder("1|1|null", "9|9|9");
     cluster.ok("branch", "rebase", name);
     assertThat(read(name, "TABLE @")).containsExactly("1|100|null", "2|200|null", "9|900|9");
+  }
+
+  @Test
+  void aBystanderIsRebasedByAnotherMergesRewriteAndKeepsItsOwnWork() throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, v int); CREATE TABLE @_own (id int PRIMARY KEY)",
+        "INSERT INTO @ SELECT i, i FROM generate_series(1, 4) i");
+    run(name, "ALTER TABLE @_own ADD mine int", "INSERT INTO @_own VALUES (9, 9)");
+    mergeOther("ALTER TABLE @ ALTER v TYPE bigint USING v * 100");
+    run(PRODUCTION, "INSERT INTO @ VALUES (5, 500)", "INSERT INTO @_own VALUES (1)");
+
+    assertThat(read(name, "SELECT v FROM @")).containsExactly("100", "200", "300", "400", "500");
+    assertThat(read(name, "TABLE @_own")).containsExactly("1|null", "9|9");
+    JsonNode status = cluster.ok("branch", "status", name);
+    assertThat(status.get("state").asText()).isEqualTo("live");
+    assertThat(status.at("/rebased/tables/0").asText()).isEqualTo(name);
+    cluster.merge(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM @", "UPDATE @_own SET gone = 2", "pause"})
+  void aBystanderHoldsIfARebaseWouldTakeSomethingFromIt(String work) throws SQLException {
+    begin(
+        "CREATE TABLE @ (id int PRIMARY KEY, v int); CREATE TABLE @_own (id int PRIMARY KEY, gone int)",
+        "INSERT INTO @ VALUES (1, 1); INSERT INTO @_own VALUES (1, 1)");
+    if (work.equals("pause")) {
+      cluster.ok("branch", "pause", name);
+    } else {
+      run(name, work);
+    }
+    mergeOther("ALTER TABLE @ ALTER v TYPE bigint USING v * 100; ALTER TABLE @_own DROP gone");
+    cluster.ok("branch", "resume", name);
+
+    assertThat(cluster.run("branch", "wait", name).exitCode()).isEqualTo(3);
+    assertThat(cluster.query(name, "SELECT count(gone) FROM " + name + "_own"))
+        .containsExactly("1");
   }
 
   @Test
