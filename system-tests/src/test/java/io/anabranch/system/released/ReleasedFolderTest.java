@@ -77,10 +77,15 @@ class ReleasedFolderTest {
     try (var folder = ReleasedFolder.unpack("crashing")) {
       TestCluster cluster = folder.cluster();
       cluster.up();
-      assertThat(cluster.query(PRODUCTION, "SELECT n, count(*), sum(id) FROM t WHERE words = repeat('w', 2000) GROUP BY n"))
+      assertThat(
+              cluster.query(
+                  PRODUCTION,
+                  "SELECT n, count(*), sum(id) FROM t WHERE words = repeat('w', 2000) GROUP BY n"))
           .containsExactly("1|20000|200010000");
-      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 13")).containsExactly("20000");
-      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 12")).containsExactly("0");
+      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 13"))
+          .containsExactly("20000");
+      assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 12"))
+          .containsExactly("0");
     }
   }
 

@@ -1,0 +1,111 @@
+# The journal
+
+One file for each design decision: the problem, what was tried, the numbers, and what went wrong. Entries tell of the code as it
+was then. [The docs](../README.md#documentation) describe it as it is.
+
+## Storage and building
+
+| Entry | Decision |
+| --- | --- |
+| [everything-is-a-tree](everything-is-a-tree.md) | Indexes, shadows, derived tables and pauses are one mechanism |
+| [store-layout](store-layout.md) | Where trees live in RocksDB |
+| [row-format](row-format.md) | Widening an integer changes no stored byte |
+| [stored-formats](stored-formats.md) | Explicit tags, and tests that hold a release's bytes and folders |
+| [bounded-batches](bounded-batches.md) | Any batch is applied in bounded memory |
+| [translator](translator.md) | One compiled function turns an old row into a new one, everywhere |
+| [builder](builder.md) | A table is built as of the build's start |
+| [sst-files-in-java](sst-files-in-java.md) | The builder reads and writes table files itself |
+| [building-in-chunks](building-in-chunks.md) | The builder works on chunks of rows |
+| [kept-indexes](kept-indexes.md) | A merge keeps the indexes that it does not touch |
+| [damaged-lenders](damaged-lenders.md) | Every copied block is checked, and a damaged lender is told |
+
+## Staying out of the way
+
+| Entry | Decision |
+| --- | --- |
+| [one-budget](one-budget.md) | One budget paces a node's background work. It replaced the next four |
+| [quiet-builds](quiet-builds.md) | The first pacing of the builder |
+| [write-pressure](write-pressure.md) | Pacing by commit latency |
+| [short-builds](short-builds.md) | Gentle starts for flushes and compactions |
+| [stalls-under-a-quota](stalls-under-a-quota.md) | Pacing by stalls, where low priority protects nothing |
+
+## Replication
+
+| Entry | Decision |
+| --- | --- |
+| [own-raft](own-raft.md) | Our own Raft, and not a library |
+| [restart-gate](restart-gate.md) | A restarted replica does not trust its disk |
+| [placing-leaders](placing-leaders.md) | One policy places leaders |
+| [warming-followers](warming-followers.md) | A follower warms up before it leads |
+| [short-outages](short-outages.md) | Outages that Raft does not see |
+| [handshakes-at-failover](handshakes-at-failover.md) | Nodes stay connected, so a new leader needs no handshake |
+| [idle-connections](idle-connections.md) | Those connections need no pings |
+| [node-transport](node-transport.md) | How nodes prove who they are, and copy files |
+
+## Transactions
+
+| Entry | Decision |
+| --- | --- |
+| [commits](commits.md) | A commit is applied once, on all shards or none |
+| [large-commits](large-commits.md) | A large transaction is staged, committed and drained |
+| [one-instant](one-instant.md) | Logical stamps let a query read all shards at one instant |
+| [hot-rows](hot-rows.md) | A lock passes on before its commit is applied |
+| [saved-transactions](saved-transactions.md) | Open transactions outlive their leader |
+| [orphaned-locks](orphaned-locks.md) | A waiter finds out whether a lock's owner is gone |
+| [cost-of-a-write](cost-of-a-write.md) | What a write costs the leader |
+| [bulk-loads](bulk-loads.md) | `COPY`, in and out |
+
+## Branches
+
+| Entry | Decision |
+| --- | --- |
+| [first-branch](first-branch.md) | Where the first branch's seconds went |
+| [one-copy](one-copy.md) | A first branch answers from one replica's copy |
+| [feed-costs](feed-costs.md) | What the feed costs, and how it catches up |
+| [one-build-for-a-migration](one-build-for-a-migration.md) | The statements of a migration share one build |
+| [branches-across-merges](branches-across-merges.md) | Other branches stay fed through a merge |
+| [reversible-conversions](reversible-conversions.md) | They go on only across an exact conversion |
+| [bystanders](bystanders.md) | Otherwise they are rebased, if that is harmless |
+| [reset-as-a-switch](reset-as-a-switch.md) | A reset is a schema switch |
+| [own-rows-and-unique-values](own-rows-and-unique-values.md) | A production row that clashes with an own row is a misfit |
+| [serial-values](serial-values.md) | Serial values on a branch that is being fed |
+| [verifying-against-production](verifying-against-production.md) | A branch is verified against production at P |
+
+## Merges
+
+| Entry | Decision |
+| --- | --- |
+| [three-way-merge](three-way-merge.md) | Schemas merge by identity and by value |
+| [merges-that-compose](merges-that-compose.md) | A merge goes by the steps of an edit |
+| [swap-under-transactions](swap-under-transactions.md) | A swap translates open transactions |
+| [fastest-replicas](fastest-replicas.md) | A merge waits only for its fastest replicas |
+| [many-tables](many-tables.md) | A merge of 2,000 tables |
+| [catalog-drivers](catalog-drivers.md) | The catalog's drivers restart from the top |
+
+## SQL and clients
+
+| Entry | Decision |
+| --- | --- |
+| [sql-parser](sql-parser.md) | A parser written by hand |
+| [catalog-queries](catalog-queries.md) | Catalog queries are planned, not recognized |
+| [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
+| [enum-types](enum-types.md) | Adding or renaming an enum's value rewrites nothing |
+| [array-parameters](array-parameters.md) | Array parameters without an array type |
+| [corrections-and-stored-expressions](corrections-and-stored-expressions.md) | Stored expressions keep their meaning when a function is corrected |
+| [passwords](passwords.md) | One token gives two SQL passwords |
+| [gateway-threads](gateway-threads.md) | A virtual thread and a blocking socket for each client |
+| [jvm-pauses-and-cold-starts](jvm-pauses-and-cold-starts.md) | The JVM's collector and warm-up |
+| [command-line-start-up](command-line-start-up.md) | Starting the command line quickly |
+
+## Tests and runs
+
+| Entry | Subject |
+| --- | --- |
+| [simulation](simulation.md) | The simulation runs the real classes |
+| [modelling-branches](modelling-branches.md) | Two models of a branch |
+| [bugs-found-by-faults](bugs-found-by-faults.md) | The outside checker, and what it found |
+| [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
+| [baseline](baseline.md) | The commit that later versions are measured against |
+| [first-run-on-many-machines](first-run-on-many-machines.md) | What 64 machines showed |
+| [forty-eight-shards](forty-eight-shards.md) | What 48 shards and 1.5 billion rows showed |
+| [twelve-shards](twelve-shards.md) | The shorter cycle on twelve shards |
