@@ -96,12 +96,17 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
     return quiet(`Only ${merge.owner}, who owns the branch, its requester or an approver can move it on.`);
   }
   const conflict = diff.conflicts.length > 0 && quiet("It conflicts with production.");
+  const pause = button("Pause", () => send("pause", {}));
   const next = {
     requested: conflict || approve(),
     approved: conflict || [
       button("Apply", apply(false), "primary"),
       button("Apply, postpone swap", apply(true)),
     ],
+    queued: pause,
+    building: pause,
+    verifying: pause,
+    paused: button("Resume", () => send("resume", {}), "primary"),
     blocked: button("Apply again", apply(merge.postpone_swap), "primary"),
     ready: button("Swap", ask(`Swap now? This changes production's schema.`, "swap", {}), "primary"),
   };

@@ -171,6 +171,14 @@ public final class ApiClient {
     return call(Endpoint.MERGE_SWAP, branch);
   }
 
+  public MergeStatus pauseMerge(String branch) {
+    return call(Endpoint.MERGE_PAUSE, branch);
+  }
+
+  public MergeStatus resumeMerge(String branch) {
+    return call(Endpoint.MERGE_RESUME, branch);
+  }
+
   public MergeStatus cancelMerge(String branch) {
     return call(Endpoint.MERGE_CANCEL, branch);
   }

@@ -76,6 +76,10 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
       new Endpoint<>(Method.POST, "/branches/{name}/merge/apply", Apply.class, MergeStatus.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_SWAP =
       post("/branches/{name}/merge/swap", MergeStatus.class);
+  public static final Endpoint<Empty, MergeStatus> MERGE_PAUSE =
+      post("/branches/{name}/merge/pause", MergeStatus.class);
+  public static final Endpoint<Empty, MergeStatus> MERGE_RESUME =
+      post("/branches/{name}/merge/resume", MergeStatus.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_CANCEL =
       post("/branches/{name}/merge/cancel", MergeStatus.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_WAIT =

@@ -63,6 +63,8 @@ public record MergeStatus(
     VERIFYING,
     @WireTag(0x066f91)
     READY,
+    @WireTag(0x61d4a7)
+    PAUSED,
     @WireTag(0xbee587)
     BLOCKED,
     @WireTag(0xd3d2f4)

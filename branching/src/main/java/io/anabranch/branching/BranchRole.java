@@ -195,7 +195,7 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
-  public void cancelSwitch(Batch batch, DatabaseId id, long epochMillis) {
+  public void cancelSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
     machine().edit(batch, id, BranchDraft::cancelSwitch);
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -64,11 +65,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
     run(() -> apply(command));
   }
 
-  void awaitBuilt(DatabaseId id) {
+  void awaitBuilt(DatabaseId id, SwitchPlan plan) {
     scheduler.await(
         get(() ->
                 when(() ->
-                    role.database(id).switchPlanned() && has(role.database(id).switchTrees())))
+                    role.database(id).switchPlanned() && has(role.database(id).switchTrees(plan))))
             .orTimeout(30, TimeUnit.SECONDS));
   }
 

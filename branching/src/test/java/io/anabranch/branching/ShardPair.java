@@ -279,11 +279,11 @@ final class ShardPair implements AutoCloseable {
   private List<Misfit> change(DatabaseId id, SwitchPlan plan) {
     LoneShard shard = shardOf(id);
     shard.step(batch -> shard.role.beginSwitch(batch, id, plan, 0));
-    shard.awaitBuilt(id);
+    shard.awaitBuilt(id, plan);
     List<Misfit> misfits =
-        shard.get(() -> shard.role.database(id).switchMisfits(shard.store(), 10).first());
+        shard.get(() -> shard.role.database(id).switchMisfits(plan, shard.store(), 10).first());
     if (!misfits.isEmpty()) {
-      shard.step(batch -> shard.role.cancelSwitch(batch, id, 0));
+      shard.step(batch -> shard.role.cancelSwitch(batch, id, plan, 0));
       return misfits;
     }
     shard.step(batch -> shard.role.swap(batch, id, plan, 0));

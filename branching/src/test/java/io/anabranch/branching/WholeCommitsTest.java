@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import io.anabranch.branching.mirror.MirrorData;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -146,7 +147,7 @@ class WholeCommitsTest {
         CompletableFuture.supplyAsync(() -> pair.ddl(branch, "ALTER TABLE t ADD CHECK (n < 100)"));
     pair.until(() ->
         pair.branches.get(() -> {
-          Set<TreeId> trees = pair.branches.role.database(branch).switchTrees();
+          Set<TreeId> trees = new MirrorData(pair.branches.store()).branch(branch).switchTrees();
           return !trees.isEmpty() && Trees.complete(pair.branches.store(), trees);
         }));
     assertThat(ddl).isNotDone();

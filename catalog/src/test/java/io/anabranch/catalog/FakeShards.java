@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import io.anabranch.model.change.Footprint;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -78,7 +79,13 @@ final class FakeShards {
   synchronized boolean hasShadows() {
     return shards.stream()
         .flatMap(shard -> shard.switches.values().stream())
-        .anyMatch(change -> change.phase == Phase.READY || change.phase == Phase.ARMED);
+        .anyMatch(Change::isPending);
+  }
+
+  synchronized long pausedShards() {
+    return shards.stream()
+        .filter(shard -> shard.switches.values().stream().anyMatch(change -> change.phase == Phase.PAUSED))
+        .count();
   }
 
   synchronized Set<DatabaseId> branches() {
@@ -100,6 +107,10 @@ final class FakeShards {
     Phase phase = Phase.UNKNOWN;
     long armedAttempt;
     long endedAttempt;
+
+    boolean isPending() {
+      return phase == Phase.READY || phase == Phase.PAUSED || phase == Phase.ARMED;
+    }
   }
 
   private record BranchOnShard(long cutId, boolean paused) {}
@@ -146,8 +157,13 @@ final class FakeShards {
             Change change = change(begin.switchId());
             if (change.phase == Phase.UNKNOWN) {
               require(
-                  begin.plan().fromVersion() == schema(begin.database()).version(),
+                  begin.plan().overlap() == null
+                      ? begin.plan().fromVersion() == schema(begin.database()).version()
+                      : begin.plan().change().startsFrom(schema(begin.database())),
                   "a switch began from another version");
+              if (production == null) {
+                requireApart(begin);
+              }
               change.plan = begin.plan();
               change.phase = Phase.READY;
             }
@@ -161,6 +177,9 @@ final class FakeShards {
                 && arm.attempt() > change.endedAttempt
                 && !hasMisfit
                 && armsToRefuse.getAndDecrement() <= 0) {
+              require(
+                  production != null || shards.stream().allMatch(shard -> shard.isArmedOnlyFor(arm)),
+                  "two swaps at once");
               change.phase = Phase.ARMED;
               change.armedAttempt = arm.attempt();
             }
@@ -180,6 +199,15 @@ final class FakeShards {
                         "COMMIT without every vote");
                     return decide.proposed();
                   }));
+      serve(
+          SwitchRequests.Pause.class,
+          pause -> {
+            Change change = change(pause.switchId());
+            if (change.phase == Phase.READY || change.phase == Phase.PAUSED) {
+              change.phase = pause.paused() ? Phase.PAUSED : Phase.READY;
+            }
+            return progress(change);
+          });
       serve(SwitchRequests.Finish.class, this::finish);
       serve(
           SwitchRequests.Cancel.class,
@@ -191,6 +219,24 @@ final class FakeShards {
             change.phase = Phase.CANCELLED;
             return progress(change);
           });
+    }
+
+    private void requireApart(SwitchRequests.Begin begin) {
+      switches.forEach((id, other) -> {
+        if (other.isPending()) {
+          require(
+              id > begin.switchId() || begin.plan().earlier().contains(id),
+              "a switch that does not know of an earlier one");
+          require(
+              !Footprint.of(other.plan.change()).overlaps(Footprint.of(begin.plan().change())),
+              "two switches of one table or name");
+        }
+      });
+    }
+
+    private boolean isArmedOnlyFor(SwitchRequests.Arm arm) {
+      return switches.entrySet().stream()
+          .noneMatch(other -> other.getKey() != arm.switchId() && other.getValue().phase == Phase.ARMED);
     }
 
     private Progress finish(SwitchRequests.Finish finish) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class MergeTest extends CatalogFixture {
   @Test
   void queuedMergeShowsWhomItWaitsForAndIsDiffedAgainAtItsTurn() {
-    catalog.approved("first", "ALTER TABLE t ADD a int");
+    catalog.approved("first", "ALTER TABLE t ADD a int; CREATE INDEX held ON t (v)");
     catalog.approved("clashing", "ALTER TABLE t ADD a text");
     catalog.approved("unrelated", "ALTER TABLE t ADD b int");
     assertThat(catalog.merge("first", true).state()).isEqualTo(State.READY);
@@ -24,7 +24,7 @@ class MergeTest extends CatalogFixture {
     assertSqlError(
         SqlState.OBJECT_IN_USE,
         "merge of branch first",
-        () -> catalog.ddl("production", "CREATE TABLE u (id int PRIMARY KEY)"));
+        () -> catalog.ddl("production", "CREATE TABLE u (id int CONSTRAINT held PRIMARY KEY)"));
     assertSqlError(
         SqlState.OBJECT_IN_USE,
         "is being merged",

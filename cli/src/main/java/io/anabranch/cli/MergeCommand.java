@@ -70,6 +70,18 @@ final class MergeCommand extends Subcommand {
     return report(settle(client, branch));
   }
 
+  @Command(name = "pause", description = "Stop a merge's copying, and keep what it has built.")
+  int pause(@Parameters(paramLabel = "NAME") String branch) {
+    return report(tool.client().pauseMerge(branch));
+  }
+
+  @Command(
+      name = "resume",
+      description = "Let a paused merge carry on. Returns at once: 'merge wait' follows it.")
+  int resume(@Parameters(paramLabel = "NAME") String branch) {
+    return report(tool.client().resumeMerge(branch));
+  }
+
   @Command(
       name = "cancel",
       description = "Cancel a merge and remove what it built. Exits 3 if it is too late.")
@@ -145,7 +157,7 @@ final class MergeCommand extends Subcommand {
     return switch (merge.state()) {
       case BLOCKED, REFUSED, CANCELLED ->
           merge.problem() == null ? ExitCode.REFUSED : ExitCode.of(merge.problem());
-      case REQUESTED, APPROVED, QUEUED, BUILDING, VERIFYING, READY, SWAPPING, MERGED ->
+      case REQUESTED, APPROVED, QUEUED, BUILDING, VERIFYING, READY, PAUSED, SWAPPING, MERGED ->
           ExitCode.DONE;
     };
   }

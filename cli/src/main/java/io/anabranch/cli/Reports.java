@@ -202,6 +202,7 @@ final class Reports {
         switch (merge.state()) {
           case REQUESTED -> "approve";
           case APPROVED -> "apply";
+          case PAUSED -> "resume";
           case READY -> merge.settled() ? "swap" : "";
           case QUEUED, BUILDING, VERIFYING, BLOCKED, SWAPPING, MERGED, CANCELLED, REFUSED -> "";
         };

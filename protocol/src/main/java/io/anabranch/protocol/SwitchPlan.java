@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     tables afterwards
  * @param keepsIndexes true if production keeps the indexes that the change does not touch. Replicas
  *     must agree on that, also where one replays a plan of a release that kept none.
+ * @param overlap null if no other switch was to be pending beside it, as on a branch
  */
 public record SwitchPlan(
     long fromVersion,
@@ -23,19 +24,57 @@ public record SwitchPlan(
     @Nullable Set<TableId> mustBeEmpty,
     @Nullable Boolean discardsOwnRows,
     @Nullable Boolean defersBuild,
-    @Nullable Boolean keepsIndexes) {
+    @Nullable Boolean keepsIndexes,
+    @Nullable Overlap overlap) {
+
+  /**
+   * Lets a switch be pending beside others, each on its own tables.
+   *
+   * @param switchId names the switch in the change log
+   * @param earlier every switch with a lower id that had not ended when this one was planned
+   */
+  public record Overlap(long switchId, Set<Long> earlier) {}
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null, true);
+    this(fromVersion, change, anchor, null, null, null, true, null);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
-    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null);
+    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
-    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null, null);
+    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null);
+  }
+
+  /** Returns the switch for DDL on production, which needs the tables that it changes empty. */
+  public static SwitchPlan direct(long fromVersion, SchemaChange change, Set<TableId> mustBeEmpty) {
+    return new SwitchPlan(fromVersion, change, null, mustBeEmpty, null, null, true, null);
+  }
+
+  public SwitchPlan with(Overlap others) {
+    return copy(fromVersion, others);
+  }
+
+  /** Returns the plan as it swaps, after other switches have raised the schema's version. */
+  public SwitchPlan from(long version) {
+    return copy(version, overlap);
+  }
+
+  private SwitchPlan copy(long version, @Nullable Overlap others) {
+    return new SwitchPlan(
+        version, change, anchor, mustBeEmpty, discardsOwnRows, defersBuild, keepsIndexes, others);
+  }
+
+  /** Returns what tells the switch from others in the change log, if it was planned to need that. */
+  public @Nullable Long loggedId() {
+    return overlap == null ? null : overlap.switchId();
+  }
+
+  /** Returns the switches with lower ids that may be pending beside this one. */
+  public Set<Long> earlier() {
+    return overlap == null ? Set.of() : overlap.earlier();
   }
 
   public boolean resets() {

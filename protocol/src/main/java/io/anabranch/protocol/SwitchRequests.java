@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog sends to shard leaders to switch a schema. Every request may be repeated. Switch
- * ids and attempts only rise, and a shard refuses one below the highest that it has seen end.
+ * ids and attempts only rise, and a shard refuses one that it knows to have ended. Several switches
+ * of production may be pending, but only one at a time is armed.
  */
 public final class SwitchRequests {
   /** The shard of each cluster that holds the decision records. */
@@ -32,6 +33,8 @@ public final class SwitchRequests {
     BUILDING,
     @WireTag(0xc2e2cf)
     VERIFYING,
+    @WireTag(0x61d4a7)
+    PAUSED,
     @WireTag(0x066f91)
     READY,
     @WireTag(0x637ec9)
@@ -92,6 +95,10 @@ public final class SwitchRequests {
 
   /** Reports progress, waiting up to the given time while the shard is building or verifying. */
   public record Watch(DatabaseId database, long switchId, int waitMillis)
+      implements Request<Progress> {}
+
+  /** Stops the building of the shadows, or starts it again. An armed switch is left as it is. */
+  public record Pause(DatabaseId database, long switchId, boolean paused)
       implements Request<Progress> {}
 
   /** Asks for a vote. Any phase but ARMED is a refusal of this attempt. */

@@ -1,5 +1,7 @@
 package io.anabranch.shard;
 
+import io.anabranch.shard.state.SwitchRecord;
+import java.util.HashSet;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
@@ -147,6 +149,7 @@ final class Replica implements ShardHost, LocalShard {
     });
     state.load(store);
     role().load();
+    pauseBuilds();
     unfinished.changed();
   }
 
@@ -175,6 +178,21 @@ final class Replica implements ShardHost, LocalShard {
       role().stopLeading();
       unfinished.changed();
     }
+  }
+
+  /** Stops the builds of the switches that are paused, and lets all others go on. */
+  void pauseBuilds() {
+    Set<TreeId> trees = new HashSet<>();
+    state
+        .switches()
+        .forEach((id, switches) -> {
+          for (SwitchRecord record : switches.active()) {
+            if (record.phase() == SwitchRequests.Phase.PAUSED) {
+              trees.addAll(Objects.requireNonNull(role().database(id)).switchTrees(record.activePlan()));
+            }
+          }
+        });
+    store.pauseBuilds(trees);
   }
 
   void treesChanged() {
@@ -335,8 +353,7 @@ final class Replica implements ShardHost, LocalShard {
     Leader present = leader;
     return present != null
         ? present.switching()
-        : state.switches().all().values().stream()
-            .anyMatch(record -> record.phase() == SwitchRequests.Phase.ARMED);
+        : state.switches().values().stream().anyMatch(switches -> switches.armed() != null);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
@@ -135,6 +136,9 @@ final class ShardMachine implements StateMachine<Long> {
       Batch own = store.batch();
       results.add(replica.applier().apply(store, own, logged.index(), command));
       own.commit(logged.index());
+      if (command instanceof ShardCommand.Switching) {
+        replica.pauseBuilds();
+      }
       replica.treesChanged();
       if (noted) {
         DigestComparison.afterUse(replica, logged.index());
@@ -193,7 +197,7 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public boolean needsWorkToServe() {
-    return replica.transport().kind() == NodeKind.BRANCH_SHARD;
+    return replica.role().switchQuorum() == BuildQuorum.SERVING_REPLICA;
   }
 
   @Override

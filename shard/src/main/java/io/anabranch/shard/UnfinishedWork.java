@@ -1,5 +1,11 @@
 package io.anabranch.shard;
 
+import io.anabranch.shard.switching.SwitchKey;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.shard.state.SwitchRecord;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.BuildQuorum;
@@ -30,12 +36,27 @@ final class UnfinishedWork {
    */
   private static final int WINDOWS_WORTH_WAITING = 2;
 
+  /** Each switch is judged alone, so that a short build beside a long one moves no lead. */
+  private final class Pace {
+    private long counts;
+    private double doneBefore;
+    private boolean farFromDone;
+
+    boolean isFarFromDone(Set<TreeId> trees) {
+      if (++counts % WINDOW_COUNTS == 0) {
+        double done = TreeProgress.of(replica.store(), trees).done();
+        farFromDone = (done - doneBefore) * WINDOWS_WORTH_WAITING <= 1 - done;
+        doneBefore = done;
+      }
+      return farFromDone;
+    }
+  }
+
   private final Replica replica;
   private volatile int count;
   private boolean due;
-  private long counts;
-  private double doneBefore;
-  private boolean farFromDone;
+  private final Map<SwitchKey, Pace> paces = new HashMap<>();
+  private long countsWithWorkForRole;
   private @Nullable Long firstStalledAt;
 
   UnfinishedWork(Replica replica) {
@@ -57,20 +78,18 @@ final class UnfinishedWork {
 
   private void recount() {
     due = false;
-    List<Set<TreeId>> lacking = lackingShadows();
+    Map<SwitchKey, Set<TreeId>> lacking = lackingShadows();
     int forRole = replica.role().unfinishedWork();
     int pieces = lacking.size() + forRole;
-    if (pieces == 0) {
-      counts = 0;
-      doneBefore = 0;
-      farFromDone = false;
-    } else if (++counts % WINDOW_COUNTS == 0) {
-      double done =
-          TreeProgress.of(replica.store(), lacking.stream().flatMap(Set::stream).toList()).done();
-      farFromDone = forRole > 0 || (done - doneBefore) * WINDOWS_WORTH_WAITING <= 1 - done;
-      doneBefore = done;
+    countsWithWorkForRole = forRole == 0 ? 0 : countsWithWorkForRole + 1;
+    int lasting = countsWithWorkForRole >= WINDOW_COUNTS ? forRole : 0;
+    paces.keySet().retainAll(lacking.keySet());
+    for (var entry : lacking.entrySet()) {
+      if (paces.computeIfAbsent(entry.getKey(), _ -> new Pace()).isFarFromDone(entry.getValue())) {
+        lasting++;
+      }
     }
-    count = replica.leader() == null || farFromDone ? pieces : 0;
+    count = replica.leader() == null ? pieces : lasting;
     if (replica.stalled() && firstStalledAt == null) {
       firstStalledAt = replica.store().appliedIndex();
     } else if (!replica.stalled() && replica.raft().status().caughtUp()) {
@@ -94,13 +113,19 @@ final class UnfinishedWork {
         || (replica.role().switchQuorum() == BuildQuorum.MAJORITY && !replica.stalled());
   }
 
-  private List<Set<TreeId>> lackingShadows() {
-    return replica.state().switches().all().entrySet().stream()
-        .filter(entry -> entry.getValue().active())
-        .map(entry -> replica.role().database(entry.getKey()))
-        .filter(Objects::nonNull)
-        .map(Database::switchTrees)
-        .filter(trees -> !Trees.ready(replica.store(), trees))
-        .toList();
+  private Map<SwitchKey, Set<TreeId>> lackingShadows() {
+    Map<SwitchKey, Set<TreeId>> lacking = new LinkedHashMap<>();
+    for (var entry : replica.state().switches().entrySet()) {
+      for (SwitchRecord record : entry.getValue().active()) {
+        Database database = replica.role().database(entry.getKey());
+        if (database != null && record.phase() != Phase.PAUSED) {
+          Set<TreeId> trees = database.switchTrees(record.activePlan());
+          if (!Trees.ready(replica.store(), trees)) {
+            lacking.put(new SwitchKey(entry.getKey(), record.switchId()), trees);
+          }
+        }
+      }
+    }
+    return lacking;
   }
 }

@@ -299,6 +299,11 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public void pauseBuilds(Set<TreeId> trees) {
+    builder.pause(trees);
+  }
+
+  @Override
   public long diskBytes(TreeId id) {
     Tree tree = ledger.shape().tree(id);
     return tree == null || tree.spaces() == null

@@ -1,5 +1,6 @@
 package io.anabranch.system;
 
+import java.util.List;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,6 +121,30 @@ class ConsoleTest {
     browser.see("#merge .badge", "ready");
     assertThat(cluster.query(PRODUCTION, "SELECT spare FROM drafts")).containsExactly("7");
     cluster.ok("merge", "cancel", "careful");
+  }
+
+  @Test
+  void aMergeIsPausedAndResumed() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE rests (id int PRIMARY KEY)");
+    for (String branch : List.of("ahead", "resting")) {
+      cluster.ok("branch", "create", branch);
+      cluster.execute(branch, "ALTER TABLE rests ADD " + branch + " int");
+      cluster.ok("merge", "request", branch);
+      cluster.ok("merge", "approve", branch);
+    }
+    cluster.ok("merge", "apply", "ahead", "--postpone-swap");
+    cluster.ok("merge", "apply", "resting", "--no-wait");
+
+    browser.click("resting");
+    browser.see("#merge", "Waiting for ahead");
+    browser.click("Pause");
+    browser.see("#merge .badge", "paused");
+    cluster.ok("merge", "swap", "ahead");
+    assertThat(cluster.ok("merge", "status", "resting").get("state").asText()).isEqualTo("paused");
+
+    browser.click("Resume");
+    browser.see("#merge .badge", "merged");
+    assertThat(cluster.query(PRODUCTION, "SELECT ahead, resting FROM rests")).isEmpty();
   }
 
   @Test

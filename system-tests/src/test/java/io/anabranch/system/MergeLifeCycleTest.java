@@ -35,7 +35,7 @@ class MergeLifeCycleTest {
     cluster.ok("merge", "apply", "clashing", "--no-wait");
     assertThat(cluster.ok("merge", "apply", "unrelated", "--no-wait").get("waiting_for").toString())
         .isEqualTo("[\"first\",\"clashing\"]");
-    assertSqlState("55006", PRODUCTION, "CREATE TABLE behind (id int PRIMARY KEY)");
+    cluster.execute(PRODUCTION, "CREATE TABLE beside (id int PRIMARY KEY)");
     assertSqlState("55006", "first", "ALTER TABLE queue ADD late int");
 
     cluster.ok("merge", "swap", "first");

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
@@ -77,12 +78,12 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   }
 
   @Override
-  public Set<TreeId> switchTrees() {
+  public Set<TreeId> switchTrees(SwitchPlan plan) {
     return branch.switchTrees();
   }
 
   @Override
-  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+  public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
     return new PendingView(branch, store).misfits(limit);
   }
 

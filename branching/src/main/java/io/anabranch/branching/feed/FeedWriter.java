@@ -1,5 +1,7 @@
 package io.anabranch.branching.feed;
 
+import java.util.Set;
+import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.branching.branch.Branch;
@@ -129,7 +131,7 @@ final class FeedWriter {
         new MirrorCommand.ApplyEvent(entry.bytes()),
         switch (entry.event()) {
           case LogEvent.Marker(long cutId) -> () -> !pausesAt(cutId) || awaitSecured();
-          case LogEvent.Swapped _ -> () -> awaitSecured() && takeBuiltShadows();
+          case LogEvent.Swapped swapped -> () -> awaitSecured() && takeBuiltShadows(swapped);
           case LogEvent.LargeBegun _ -> this::mayHoldBranches;
           case LogEvent.LargeEnded _ -> this::beginTurn;
           default -> () -> true;
@@ -163,10 +165,11 @@ final class FeedWriter {
     return host.data().isSecured();
   }
 
-  private boolean takeBuiltShadows() {
+  private boolean takeBuiltShadows(LogEvent.Swapped swapped) {
     if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
+      ProductionTables tables = host.data().tables();
       shadowsBuilt =
-          host.shard().awaitTrees(host.data().tables().shadowTrees(), BuildQuorum.SERVING_REPLICA);
+          host.shard().awaitTrees(tables.findPending(swapped.switchId()).map(tables::treesOf).orElse(Set.of()), BuildQuorum.SERVING_REPLICA);
     }
     boolean built = shadowsBuilt.state() == Future.State.SUCCESS;
     if (built) {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.log;
 
+import org.jspecify.annotations.Nullable;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
@@ -15,17 +16,21 @@ public sealed interface LogEvent {
   @WireTag(0x0fc330)
   record Marker(long cutId) implements LogEvent {}
 
-  /** Production began to build shadows, so mirrors build alongside. */
+  /**
+   * Production began to build shadows, so mirrors build alongside.
+   *
+   * @param switchId names the build in later events; null for at most one pending build
+   */
   @WireTag(0x48ffc4)
-  record BuildStarted(SchemaChange change) implements LogEvent {}
+  record BuildStarted(SchemaChange change, @Nullable Long switchId) implements LogEvent {}
 
   /** Production gave up the build. */
   @WireTag(0xc5e735)
-  record BuildCancelled() implements LogEvent {}
+  record BuildCancelled(@Nullable Long switchId) implements LogEvent {}
 
   /** The build became production's schema. */
   @WireTag(0x257fda)
-  record Swapped() implements LogEvent {}
+  record Swapped(@Nullable Long switchId) implements LogEvent {}
 
   /**
    * A transaction committed that is too large for one entry. This is its position. Its changes

@@ -47,8 +47,8 @@ public final class MirrorMachine {
           seed.localTrees();
       case MirrorCommand.ApplyEvent(Bytes bytes)
           when isNext(new LogEntry(bytes))
-              && new LogEntry(bytes).event() instanceof LogEvent.Swapped ->
-          data.tables().shadowTrees();
+              && new LogEntry(bytes).event() instanceof LogEvent.Swapped swapped ->
+          data.tables().treesOf(data.tables().pending(swapped.switchId()));
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
       case MirrorCommand.Built built ->
           awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
@@ -189,13 +189,7 @@ public final class MirrorMachine {
         reshaping -> {
           seed.definitions().forEach(reshaping.draft()::define);
           ProductionTables source = seed.checkpoint().tables();
-          ProductionTables next =
-              new ProductionTables(seed.tables(), null, source.lastCutId(), source.largeCommits());
-          if (source.shadow() != null) {
-            next =
-                next.after(new LogEvent.BuildStarted(source.shadow().change()), reshaping.draft());
-          }
-          reshaping.setTables(next);
+          reshaping.setTables(source.over(seed.tables(), reshaping.draft()));
           reshaping.setSeed(null);
           if (old != null) {
             reshaping.editAll(branch -> branch.detach(before, old.current()));
@@ -325,10 +319,10 @@ public final class MirrorMachine {
               }
             }
             passOrders(reshaping, cutId);
-          } else if (event instanceof LogEvent.Swapped) {
-            SchemaChange change = old.pending().change();
-            data.remember(batch, old.version(), change);
-            reshaping.editAll(branch -> branch.follow(old, before, next.current()));
+          } else if (event instanceof LogEvent.Swapped swapped) {
+            ProductionTables.Shadow shadow = old.pending(swapped.switchId());
+            data.remember(batch, old.version(), shadow.change());
+            reshaping.editAll(branch -> branch.follow(old, shadow, before, next.current()));
           } else if (event instanceof LogEvent.LargeBegun && wasWhole) {
             reshaping.holdAll(before, entry.tail());
           } else if (event instanceof LogEvent.LargeEnded && data.isWhole(next)) {

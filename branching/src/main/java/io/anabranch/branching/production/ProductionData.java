@@ -40,19 +40,19 @@ final class ProductionData {
 
     static Step begin(SwitchPlan plan) {
       return new Step(
-          new LogEvent.BuildStarted(plan.change()), Boolean.TRUE.equals(plan.keepsIndexes()));
+          new LogEvent.BuildStarted(plan.change(), plan.loggedId()), Boolean.TRUE.equals(plan.keepsIndexes()));
     }
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {
       return event instanceof LogEvent.BuildStarted started
-          ? tables.begin(started.change(), draft, keepsIndexes)
+          ? tables.begin(started, draft, keepsIndexes)
           : tables.after(event, draft);
     }
   }
 
   /** What an event makes of a state. It takes long with many tables, and any thread can do it. */
   private record Transition(
-      State from, Step step, State to, Bytes encoded, Forest forest, Set<TreeId> shadowTrees) {
+      State from, Step step, State to, Bytes encoded, Forest forest, PendingSwitches pending) {
     static Transition of(State from, Forest present, Step step) {
       ForestDraft draft = new ForestDraft(present, from.nextId());
       ProductionTables tables = step.applyTo(from.tables(), draft);
@@ -63,7 +63,7 @@ final class ProductionData {
           to,
           Wire.encode(State.class, to),
           draft.forest(tables.trees(), Map.of()),
-          Collections.unmodifiableSet(tables.shadowTrees()));
+          new PendingSwitches(tables));
     }
 
     /** This is quick for the very objects that were prepared, which is what a leader applies. */
@@ -79,13 +79,13 @@ final class ProductionData {
   private final Store store;
   private final AtomicReference<@Nullable Transition> prepared = new AtomicReference<>();
   private State state;
-  private Set<TreeId> shadowTrees;
+  private PendingSwitches pending;
   private LogTail tail;
 
   ProductionData(Store store) {
     this.store = store;
     state = STATE.read(store).orElse(State.NONE);
-    shadowTrees = Collections.unmodifiableSet(state.tables().shadowTrees());
+    pending = new PendingSwitches(state.tables());
     tail = TAIL.read(store).orElse(LogTail.START);
   }
 
@@ -97,8 +97,8 @@ final class ProductionData {
     return state.tables();
   }
 
-  Set<TreeId> shadowTrees() {
-    return shadowTrees;
+  PendingSwitches pending() {
+    return pending;
   }
 
   /** Returns work for another thread, after which the event is quick to record if it comes next. */
@@ -133,8 +133,8 @@ final class ProductionData {
 
   private void reshape(Batch batch, Step step) {
     LogEvent event = step.event();
-    if (event instanceof LogEvent.Swapped) {
-      HISTORY.at(tables().version()).write(batch, tables().pending().change());
+    if (event instanceof LogEvent.Swapped swapped) {
+      HISTORY.at(tables().version()).write(batch, tables().pending(swapped.switchId()).change());
     }
     Transition ready = prepared.getAndSet(null);
     Transition next =
@@ -142,7 +142,7 @@ final class ProductionData {
             ? ready
             : Transition.of(state, store.forest(), step);
     state = next.to();
-    shadowTrees = next.shadowTrees();
+    pending = next.pending();
     batch.putMeta(STATE.key(), next.encoded());
     if (!(event instanceof LogEvent.Marker
         || event instanceof LogEvent.LargeBegun

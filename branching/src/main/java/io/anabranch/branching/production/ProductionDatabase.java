@@ -1,5 +1,7 @@
 package io.anabranch.branching.production;
 
+import java.util.Objects;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.read.PlacedReader;
@@ -24,7 +26,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Production on one shard, as transactions see it. */
-record ProductionDatabase(ProductionTables tables, Set<TreeId> switchTrees) implements Database {
+record ProductionDatabase(ProductionTables tables, PendingSwitches pending) implements Database {
   /** A shadow's unique index may hold duplicates, so each write searches it for two values. */
   private static final int SEARCH_COST = 10;
 
@@ -40,13 +42,13 @@ record ProductionDatabase(ProductionTables tables, Set<TreeId> switchTrees) impl
 
   @Override
   public TableReader shadow(TableId table, StoreReader store) {
-    return PlacedReader.of(tables.pending().tables(), table, store);
+    return PlacedReader.of(Objects.requireNonNull(pending.of(table)).tables(), table, store);
   }
 
   @Override
   public int rowCost(TableId table) {
     Placement present = tables.current().placement(table);
-    ProductionTables.Shadow shadow = tables.shadow();
+    ProductionTables.Shadow shadow = pending.of(table);
     if (shadow == null) {
       return present.treeCount();
     }
@@ -71,15 +73,21 @@ record ProductionDatabase(ProductionTables tables, Set<TreeId> switchTrees) impl
   }
 
   @Override
-  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+  public Set<TreeId> switchTrees(SwitchPlan plan) {
+    return pending.treesOf(plan);
+  }
+
+  @Override
+  public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
+    ProductionTables.Shadow shadow = tables.pending(plan.loggedId());
     List<TableMisfits> altered = new ArrayList<>();
-    for (TableChange change : tables.pending().change().tables()) {
+    for (TableChange change : shadow.change().tables()) {
       if (change instanceof TableChange.Altered(Table before, Table after, RowMapping rows)) {
         altered.add(
             new TableMisfits(
                 before,
                 after,
-                tables.pending().tables().placement(after.id()),
+                shadow.tables().placement(after.id()),
                 Translator.keepsKey(rows),
                 Trees.live(store)));
       }

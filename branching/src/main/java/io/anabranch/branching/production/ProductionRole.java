@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEvent;
@@ -63,7 +64,7 @@ public final class ProductionRole implements ShardRole {
   @Override
   public @Nullable Database database(DatabaseId id) {
     return id.equals(DatabaseId.PRODUCTION)
-        ? new ProductionDatabase(data().tables(), data().shadowTrees())
+        ? new ProductionDatabase(data().tables(), data().pending())
         : null;
   }
 
@@ -112,14 +113,16 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public Runnable prepareSwitch(SwitchPlan plan) {
-    if (plan.fromVersion() != data().tables().version()) {
-      return () -> {};
+    ProductionTables tables = data().tables();
+    if (tables.findPending(plan.loggedId()).isPresent()) {
+      return data().prepare(new ProductionData.Step(new LogEvent.Swapped(plan.loggedId())));
     }
-    return data()
-        .prepare(
-            data().tables().shadow() == null
-                ? ProductionData.Step.begin(plan)
-                : new ProductionData.Step(new LogEvent.Swapped()));
+    Runnable begin = data().prepare(ProductionData.Step.begin(plan));
+    return () -> {
+      if (plan.change().startsFrom(tables.current().schema())) {
+        begin.run();
+      }
+    };
   }
 
   @Override
@@ -128,13 +131,13 @@ public final class ProductionRole implements ShardRole {
   }
 
   @Override
-  public void cancelSwitch(Batch batch, DatabaseId id, long epochMillis) {
-    data().record(batch, new LogEvent.BuildCancelled(), epochMillis);
+  public void cancelSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
+    data().record(batch, new LogEvent.BuildCancelled(plan.loggedId()), epochMillis);
   }
 
   @Override
   public long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
-    return data().record(batch, new LogEvent.Swapped(), epochMillis);
+    return data().record(batch, new LogEvent.Swapped(plan.loggedId()), epochMillis);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.anabranch.branching.seed;
 
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.branch.Base;
 import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.Branch;
@@ -88,13 +89,13 @@ public record GuardedDatabase(Database below, Branch branch, LostRows lost, bool
   }
 
   @Override
-  public Set<TreeId> switchTrees() {
-    return below.switchTrees();
+  public Set<TreeId> switchTrees(SwitchPlan plan) {
+    return below.switchTrees(plan);
   }
 
   @Override
-  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
-    return below.switchMisfits(store, limit);
+  public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
+    return below.switchMisfits(plan, store, limit);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import java.util.Optional;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Term;
@@ -10,17 +11,28 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Keeps cuts out of production's swaps. An attempt is logged as open before any shard arms, and
+ * Keeps production's swaps apart, and cuts out of them. An attempt is logged as open before any shard arms, and
  * closed after the last has finished, so the rule holds across a change of leader too.
  */
 final class CutGuard {
   private static final Duration RECHECK = Duration.ofSeconds(1);
   private final Term term;
   private final Turnstile turnstile;
+  private final Turnstile swaps;
 
   CutGuard(Leader leader) {
     this.term = leader.term();
     this.turnstile = new Turnstile(leader.scheduler());
+    this.swaps = new Turnstile(leader.scheduler());
+  }
+
+  /**
+   * Makes one of production's attempts in its turn. It gives nothing while an attempt stays open that
+   * lost its driver or a shard, since only that one's own task can end it.
+   */
+  <T> Optional<T> inTurn(Supplier<Optional<T>> attempt) {
+    return swaps.hold(() ->
+        isQuiet(term.awaitUntil(CutGuard::isQuiet, RECHECK)) ? attempt.get() : Optional.empty());
   }
 
   /** Logs the start of a production attempt while no cut is being made. */
@@ -35,7 +47,6 @@ final class CutGuard {
   }
 
   private static boolean isQuiet(CatalogState state) {
-    Switch current = state.switches().get(DatabaseId.PRODUCTION);
-    return current == null || current.openAttempt() == 0;
+    return state.attempting(DatabaseId.PRODUCTION).isEmpty();
   }
 }

@@ -18,7 +18,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives each database that has tasks one worker, and drops branches that have expired. */
+/** Gives a worker to the first task of each branch and to every task of production, and drops branches that have expired. */
 public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
@@ -30,8 +30,7 @@ public final class Dispatcher {
   private final CutMaker cuts;
   private final Expiry expiry;
 
-  /** The id of the task that was last started for each database. */
-  private final Map<DatabaseId, String> started = new HashMap<>();
+  private final Set<String> started = new HashSet<>();
 
   public Dispatcher(Leader leader) {
     this.leader = leader;
@@ -45,9 +44,9 @@ public final class Dispatcher {
   public void run() {
     while (term.isActive()) {
       CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), Expiry.PERIOD);
-      started.values().retainAll(state.tasks().keySet());
+      started.retainAll(state.tasks().keySet());
       for (Task task : due(state)) {
-        started.put(task.database(), task.id());
+        started.add(task.id());
         leader.scheduler().spawn("catalog-task", () -> work(task));
       }
       expiry.check();
@@ -55,10 +54,8 @@ public final class Dispatcher {
   }
 
   private List<Task> due(CatalogState state) {
-    Set<DatabaseId> seen = new HashSet<>();
     return state.tasks().values().stream()
-        .filter(task -> seen.add(task.database()))
-        .filter(task -> !task.id().equals(started.get(task.database())))
+        .filter(task -> !started.contains(task.id()) && state.hasWorker(task))
         .toList();
   }
 
@@ -111,7 +108,7 @@ public final class Dispatcher {
       throw unreachable;
     } catch (RuntimeException unexpected) {
       if (!(task.command() instanceof Task.SwitchCommand)
-          || term.state().switches().containsKey(task.database())) {
+          || term.state().findSwitch(task).isPresent()) {
         throw unexpected;
       }
       // No shard has heard of it, so it need not hold up its queue.

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -17,7 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Runs a merge at its turn. It asks nothing of the branch cluster, which may be down. */
+/** Runs a merge once its tables are free. It asks nothing of the branch cluster, which may be down. */
 final class MergeDriver implements SwitchDriver.Owner {
   /** How often the shadows of a ready or blocked merge are looked at. */
   private static final Duration PARKED_CHECK = Duration.ofSeconds(1);
@@ -37,37 +39,88 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   void run() {
-    if (!term.state().switches().containsKey(DatabaseId.PRODUCTION)) {
+    while (term.state().findSwitch(task).isEmpty()) {
+      if (!term.state().tasks().containsKey(task.id())) {
+        return;
+      }
       plan();
     }
-    if (term.state().switches().containsKey(DatabaseId.PRODUCTION)) {
-      driver.run(this);
-    }
+    driver.run(this);
   }
 
-  /**
-   * Only this task changes production now, and the branch is held still, so the diff stays true.
-   */
+  /** Plans the switch, unless its tables are held, or production changes them meanwhile. */
   private void plan() {
-    leader.checkCancelled(task);
-    CatalogState state = term.state();
-    MergePlanner.Plan plan = MergePlanner.plan(leader, state, state.branch(merge().branch()));
+    CatalogState state = awaitTurn(SchemaChange.NONE);
+    if (!mayPlan(state, SchemaChange.NONE)) {
+      return;
+    }
+    MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
     SchemaChange change = plan.diff().forProduction();
+    awaitTurn(change);
     term.update(draft -> {
       leader.checkCancelled(task);
+      CatalogState now = draft.state();
+      long version = now.production().current().version();
+      MergeResult diff =
+          version == state.production().current().version() ? plan.diff() : now.diff(branch(now));
+      if (!mayPlan(now, change) || !gives(diff, change)) {
+        return;
+      }
       Merge merge = merge();
       draft.put(merge.with(plan.proposal()).moved(State.BUILDING, merge.standing().postponeSwap()));
       if (change.isEmpty()) {
-        complete(draft, plan.diff(), SwitchReport.NONE);
+        complete(draft, diff, SwitchReport.NONE);
       } else {
-        draft.put(
-            new Switch(
-                draft.nextNumber(),
-                DatabaseId.PRODUCTION,
-                new SwitchPlan(state.production().current().version(), change, null),
-                List.of()));
+        long id = draft.nextNumber();
+        SwitchPlan planned = new ProductionQueue(now).beside(id, new SwitchPlan(version, change, null));
+        draft.put(task, new Switch(id, DatabaseId.PRODUCTION, planned, List.of()));
       }
     });
+  }
+
+  private CatalogState awaitTurn(SchemaChange change) {
+    CatalogState reached =
+        term.awaitUntil(state -> state.isCancelled(task) || mayPlan(state, change), PARKED_CHECK);
+    leader.checkCancelled(task);
+    return reached;
+  }
+
+  private boolean mayPlan(CatalogState state, SchemaChange change) {
+    return !wantsPause(state) && new ProductionQueue(state).mayPlan(task, change);
+  }
+
+  private static boolean gives(MergeResult diff, SchemaChange change) {
+    return diff.isClean() && diff.forProduction().equals(change);
+  }
+
+  @Override
+  public boolean wantsPause(CatalogState state) {
+    return state.merge(mergeId).state() == State.PAUSED;
+  }
+
+  /** A replica that restarts knows how far it had come only once it goes on, so this is kept. */
+  @Override
+  public void paused(SwitchReport report) {
+    term.update(draft -> {
+      if (merge().isPausing()) {
+        draft.put(merge().built(State.PAUSED, report, null));
+      }
+    });
+  }
+
+  /** What the merge holds should keep its diff true, and this does not take that on trust. */
+  @Override
+  public void recheck(CatalogState state, Switch change) {
+    Branch branch = branch(state);
+    MergeResult diff = state.diff(branch);
+    if (!diff.isClean()) {
+      throw new Stopped(Refusals.conflict(branch.name(), diff));
+    }
+    if (!gives(diff, change.plan().change())) {
+      throw new Stopped(
+          Failure.refused(
+              "production's schema changed during the merge, and with it the diff; request the merge again"));
+    }
   }
 
   @Override
@@ -95,13 +148,13 @@ final class MergeDriver implements SwitchDriver.Owner {
         });
     if (stands && after.isParked()) {
       term.awaitUntil(
-          state -> !state.merge(mergeId).isParked() || state.isCancelled(task), PARKED_CHECK);
+          state -> state.merge(mergeId).state() != after.state() || state.isCancelled(task), PARKED_CHECK);
     }
     return stands && after.state() == State.SWAPPING;
   }
 
   private static Merge next(Merge merge, SwitchDriver.Built built) {
-    if (merge.state() == State.BLOCKED) {
+    if (merge.state() == State.BLOCKED || merge.state() == State.PAUSED) {
       return merge;
     }
     if (built.misfitCount() > 0) {
@@ -113,7 +166,7 @@ final class MergeDriver implements SwitchDriver.Owner {
 
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
-    MergeResult diff = draft.state().diff(draft.state().branch(merge().branch()));
+    MergeResult diff = draft.state().diff(branch(draft.state()));
     draft.changeProduction(change.plan().change());
     complete(draft, diff, report);
   }
@@ -131,6 +184,10 @@ final class MergeDriver implements SwitchDriver.Owner {
           new Task(
               merge.adoptionId(), branch, task.user(), new Task.Adopt(version, diff.forBranch())));
     }
+  }
+
+  private Branch branch(CatalogState state) {
+    return state.branch(state.merge(mergeId).branch());
   }
 
   private Merge merge() {

@@ -64,6 +64,16 @@ public final class Refusals {
         name(built));
   }
 
+  static Failure heldBy(Merge merge) {
+    return Failure.of(
+        new SqlException(
+            SqlState.OBJECT_IN_USE,
+            "a table or name that this statement needs is held by the merge of branch "
+                + merge.branchName(),
+            null,
+            "Finish or cancel that merge first."));
+  }
+
   static Failure notEmpty(String table) {
     return Failure.of(
         new SqlException(

@@ -1,5 +1,11 @@
 package io.anabranch.catalog.drive;
 
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import io.anabranch.model.schema.Schema;
+import java.util.Optional;
+import io.anabranch.catalog.state.ProductionQueue;
 import com.google.common.base.Ascii;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -48,8 +54,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   private static final int AUDITED_CHARACTERS = 2_000;
 
-  /** A dead gateway holds its database's other schema changes up for this long. */
+  /** A dead gateway holds other changes of its tables up for this long. */
   private static final Duration RIDER_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration RECHECK = Duration.ofMinutes(1);
 
   private final Leader leader;
   private final Term term;
@@ -67,12 +75,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   void ddl(Task.RunDdl ddl) {
     run(() -> {
-      SchemaEditor.Result result = edit(ddl);
+      awaitOpenAttempt();
+      Edited result = edit(ddl);
       if (result.change().isEmpty()) {
         term.update(draft ->
             draft.end(task.done(draft.state().schema(database).version(), result.notices())));
       } else if (database.equals(DatabaseId.PRODUCTION)) {
-        plan(result.change(), null, emptyTables(result.change()), result.notices());
+        planOnProduction(result);
       } else {
         Branch.Definition now = term.state().branch(database).definition();
         SchemaChange edits = now.edits().then(result.change());
@@ -118,7 +127,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
     var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
     var plan = new SwitchPlan(branch.definition().version(), diff.forBranch(), anchor);
-    draft.put(new Switch(draft.nextNumber(), database, plan, List.of()));
+    draft.put(task, new Switch(draft.nextNumber(), database, plan, List.of()));
   }
 
   void reset() {
@@ -141,15 +150,19 @@ final class SchemaDriver implements SwitchDriver.Owner {
       }
       plan(
           merged.change(),
-          new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE),
-          null,
-          List.of());
+          new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE));
     });
   }
 
-  /** Plans the switch, unless an earlier run did, and drives it if there is anything to change. */
+  /**
+   * Plans the switch, unless an earlier run did, and drives it if there is anything to change. The
+   * planner runs again for as long as it neither plans a switch nor ends the task.
+   */
   private void run(Runnable planner) {
-    if (!term.state().switches().containsKey(database)) {
+    while (term.state().findSwitch(task).isEmpty()) {
+      if (!term.state().tasks().containsKey(task.id())) {
+        return;
+      }
       leader.checkCancelled(task);
       try {
         planner.run();
@@ -157,18 +170,76 @@ final class SchemaDriver implements SwitchDriver.Owner {
         throw new Stopped(Failure.of(invalid));
       }
     }
-    if (term.state().switches().containsKey(database)) {
-      driver.run(this);
+    driver.run(this);
+  }
+
+  /** The client may have seen a swap on the shards that the catalog has yet to record. */
+  private void awaitOpenAttempt() {
+    Optional<Switch> open = term.state().attempting(database);
+    while (open.isPresent() && term.state().attempting(database).equals(open)) {
+      term.awaitUntil(
+          state -> !state.attempting(database).equals(open) || state.isCancelled(task), RECHECK);
+      leader.checkCancelled(task);
     }
   }
 
-  private SchemaEditor.Result edit(Task.RunDdl ddl) {
+  /** Plans nothing if the statements must run again, on the schema that another task leaves. */
+  private void planOnProduction(Edited edited) {
+    SchemaChange change = edited.change();
+    Set<TableId> mustBeEmpty = emptyTables(change);
+    boolean planned =
+        term.decide(draft -> {
+          var queue = new ProductionQueue(draft.state());
+          if (draft.state().production().current().version() != edited.fromVersion()
+              || !queue.mayPlan(task, change)) {
+            return false;
+          }
+          long id = draft.nextNumber();
+          SwitchPlan plan = SwitchPlan.direct(edited.fromVersion(), change, mustBeEmpty);
+          draft.put(task, new Switch(id, database, queue.beside(id, plan), edited.notices()));
+          return true;
+        });
+    if (!planned) {
+      awaitTables(change);
+    }
+  }
+
+  /** Waits for the tasks that are working, but not for a merge that may stay as it is for days. */
+  private void awaitTables(SchemaChange change) {
+    CatalogState reached =
+        term.awaitUntil(
+            state ->
+                state.isCancelled(task)
+                    || new ProductionQueue(state).mayPlan(task, change)
+                    || parkedAhead(state, change).isPresent(),
+            RECHECK);
+    parkedAhead(reached, change)
+        .ifPresent(merge -> {
+          throw new Stopped(Refusals.heldBy(merge));
+        });
+  }
+
+  private Optional<Merge> parkedAhead(CatalogState state, SchemaChange change) {
+    var queue = new ProductionQueue(state);
+    return queue
+        .ahead(task, change)
+        .filter(holder -> !holder.cancelled())
+        .flatMap(holder -> queue.mergeOf(holder).stream())
+        .filter(Merge::isParked)
+        .findFirst();
+  }
+
+  /** What some statements make of one version of the schema. */
+  private record Edited(long fromVersion, SchemaChange change, List<SqlNotice> notices) {}
+
+  private Edited edit(Task.RunDdl ddl) {
     List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
     long seed = leader.scheduler().random().nextLong();
     return term.decide(draft -> {
+      Schema schema = draft.state().schema(database);
       var editor =
           new SchemaEditor(
-              draft.state().schema(database),
+              schema,
               new EditContext(draft::nextNumber, draft.now(), seed));
       var notices = new ArrayList<SqlNotice>();
       for (int i = 0; i < parsed.size(); i++) {
@@ -176,7 +247,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
           notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i)));
         }
       }
-      return new SchemaEditor.Result(editor.change(), notices);
+      return new Edited(schema.version(), editor.change(), notices);
     });
   }
 
@@ -209,39 +280,35 @@ final class SchemaDriver implements SwitchDriver.Owner {
    * this look only saves building a shadow in vain.
    */
   private Set<TableId> emptyTables(SchemaChange change) {
-    Set<TableId> existing =
-        change.tables().stream()
-            .filter(table -> !(table instanceof TableChange.Created))
-            .map(TableChange::id)
-            .collect(Collectors.toSet());
+    Map<TableId, String> existing = new HashMap<>();
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case TableChange.Altered altered -> existing.put(table.id(), altered.before().name());
+        case TableChange.Dropped dropped -> existing.put(table.id(), dropped.before().name());
+        case TableChange.Created _ -> {}
+      }
+    }
     if (existing.isEmpty()) {
-      return existing;
+      return Set.copyOf(existing.keySet());
     }
     for (SwitchRequests.Sizes sizes :
         leader.production().askAll(new SwitchRequests.Measure(database))) {
       for (SwitchRequests.TableSize size : sizes.tables()) {
-        if (size.rows() > 0 && existing.contains(size.table())) {
+        if (size.rows() > 0 && existing.containsKey(size.table())) {
           throw new Stopped(
-              Refusals.notEmpty(term.state().production().current().table(size.table()).name()));
+              Refusals.notEmpty(Objects.requireNonNull(existing.get(size.table()))));
         }
       }
     }
-    return existing;
+    return Set.copyOf(existing.keySet());
   }
 
-  private void plan(
-      SchemaChange change,
-      SwitchPlan.@Nullable Anchor anchor,
-      @Nullable Set<TableId> mustBeEmpty,
-      List<SqlNotice> notices) {
-    plan(
-        new SwitchPlan(
-            term.state().schema(database).version(), change, anchor, mustBeEmpty, null, null, true),
-        notices);
+  private void plan(SchemaChange change, SwitchPlan.Anchor anchor) {
+    plan(new SwitchPlan(term.state().schema(database).version(), change, anchor), List.of());
   }
 
   private void plan(SwitchPlan plan, List<SqlNotice> notices) {
-    term.update(draft -> draft.put(new Switch(draft.nextNumber(), database, plan, notices)));
+    term.update(draft -> draft.put(task, new Switch(draft.nextNumber(), database, plan, notices)));
   }
 
   @Override
@@ -270,11 +337,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
    * Asks the gateway to prepare its transaction's rows, only now so that a long build locks none.
    */
   private void awaitRider() {
-    if (term.state().switchOf(database).rider() == null) {
-      term.update(draft -> draft.put(draft.state().switchOf(database).with(Switch.Rider.AWAITED)));
+    if (term.state().switchOf(task).rider() == null) {
+      term.update(draft -> draft.put(task, draft.state().switchOf(task).with(Switch.Rider.AWAITED)));
     }
     Predicate<CatalogState> prepared =
-        state -> state.switchOf(database).rider() == Switch.Rider.PREPARED;
+        state -> state.switchOf(task).rider() == Switch.Rider.PREPARED;
     CatalogState reached =
         term.awaitUntil(prepared.or(state -> state.isCancelled(task)), RIDER_PATIENCE);
     leader.checkCancelled(task);
@@ -286,6 +353,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     SwitchPlan.Anchor anchor = change.plan().anchor();
+    long fromVersion =
+        anchor == null ? draft.state().production().current().version() : change.plan().fromVersion();
     if (anchor == null) {
       draft.changeProduction(change.plan().change());
     } else if (task.command() instanceof Task.RunDdl) {
@@ -304,7 +373,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
           task.databaseName(),
           Ascii.truncate(String.join(";\n", ddl.statements()), AUDITED_CHARACTERS, "..."));
     }
-    draft.end(task.done(change.plan().fromVersion() + 1, change.notices()));
+    draft.end(task.done(fromVersion + 1, change.notices()));
   }
 
   private Branch noteFollowed(Draft draft, Branch branch) {

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.catalog.state.CatalogState;
+import java.util.Optional;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
@@ -28,7 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Takes a database's logged {@link Switch} through build, arm, decide and swap. Merges, DDL and
+ * Takes a task's logged {@link Switch} through build, arm, decide and swap. Merges, DDL and
  * rebases all go this way.
  *
  * <p>It keeps nothing that matters in memory. After any fault it is run again from the top, and
@@ -45,6 +47,21 @@ final class SwitchDriver {
      * @throws Stopped to abandon the switch
      */
     boolean clearToSwap(Supplier<Built> build);
+
+    /** Returns whether the shards should leave off building. */
+    default boolean wantsPause(CatalogState state) {
+      return false;
+    }
+
+    /** Hears that every shard has left off, and where. */
+    default void paused(SwitchReport report) {}
+
+    /**
+     * Checks the plan once more, after other switches of the database have swapped.
+     *
+     * @throws Stopped if it is no longer the right one
+     */
+    default void recheck(CatalogState state, Switch change) {}
 
     /** Records the swap and ends the task, in the update that forgets the switch. */
     void swapped(Draft draft, Switch change, SwitchReport report);
@@ -68,6 +85,9 @@ final class SwitchDriver {
   /** A shard that has voted gives the attempt up after about this long anyway. */
   private static final Duration ARM_PATIENCE = Duration.ofSeconds(2);
 
+  /** How often the shards of a paused switch are looked at. */
+  private static final Duration PAUSED_CHECK = Duration.ofSeconds(1);
+
   private final Leader leader;
   private final Term term;
   private final CutGuard cuts;
@@ -75,6 +95,9 @@ final class SwitchDriver {
   private final DatabaseId database;
   private final Shards shards;
   private final Forecast forecast = new Forecast();
+
+  /** The version of production's schema at which every shard last said that it was ready. */
+  private long readyAtVersion;
 
   SwitchDriver(Leader leader, CutGuard cuts, Task task) {
     this.leader = leader;
@@ -87,7 +110,7 @@ final class SwitchDriver {
 
   /** Runs the switch to its end, and ends the task. */
   void run(Owner owner) {
-    if (current().openAttempt() != 0 && conclude(Outcome.ABORT, owner)) {
+    if (current().openAttempt() != 0 && conclude(Outcome.ABORT, owner) == Outcome.COMMIT) {
       return;
     }
     Failure failure = current().failure();
@@ -97,7 +120,7 @@ final class SwitchDriver {
         return;
       } catch (Stopped stopped) {
         failure = stopped.failure();
-        term.update(draft -> draft.put(current().failed(stopped.failure())));
+        term.update(draft -> draft.put(task, current().failed(stopped.failure())));
       }
     }
     cancel(failure);
@@ -106,9 +129,13 @@ final class SwitchDriver {
   private void swap(Owner owner) {
     Failpoints.reach("catalog.switch.planned");
     while (true) {
-      if (owner.clearToSwap(this::build)) {
+      if (owner.clearToSwap(() -> build(owner))) {
         Failpoints.reach("catalog.switch.built");
-        if (attempt(owner)) {
+        Optional<Outcome> outcome =
+            database.equals(DatabaseId.PRODUCTION)
+                ? cuts.inTurn(() -> stillReady(owner) ? Optional.of(attempt(owner)) : Optional.empty())
+                : Optional.of(attempt(owner));
+        if (outcome.equals(Optional.of(Outcome.COMMIT))) {
           return;
         }
         leader.backOff(task, current().attempts());
@@ -116,22 +143,52 @@ final class SwitchDriver {
     }
   }
 
-  private Built build() {
+  private Built build(Owner owner) {
     Switch change = current();
     while (true) {
       leader.checkCancelled(task);
-      List<Progress> reports =
-          shards.askAll(new SwitchRequests.Watch(database, change.id(), Shards.POLL_MILLIS));
+      readyAtVersion = term.state().production().current().version();
+      boolean pause = owner.wantsPause(term.state());
+      List<Progress> reports = watch(pause ? 0 : Shards.POLL_MILLIS);
       if (any(reports, Phase.UNKNOWN)) {
         reports = begin(change);
       }
       requireAlive(reports);
+      if (pause ? !all(reports, Phase.PAUSED) : any(reports, Phase.PAUSED)) {
+        reports = shards.askAll(new SwitchRequests.Pause(database, change.id(), pause));
+      }
       SwitchReport report = show(reports);
-      if (reports.stream()
-          .allMatch(shard -> shard.phase() == Phase.READY || shard.phase() == Phase.ARMED)) {
+      if (pause) {
+        if (all(reports, Phase.PAUSED)) {
+          owner.paused(report);
+        }
+        term.awaitUntil(state -> !owner.wantsPause(state) || state.isCancelled(task), PAUSED_CHECK);
+      } else if (areReady(reports)) {
         return new Built(report, reports.stream().map(Progress::misfits).toList());
       }
     }
+  }
+
+  private List<Progress> watch(int waitMillis) {
+    return shards.askAll(new SwitchRequests.Watch(database, current().id(), waitMillis));
+  }
+
+  private static boolean areReady(List<Progress> reports) {
+    return reports.stream()
+        .allMatch(shard -> shard.phase() == Phase.READY || shard.phase() == Phase.ARMED);
+  }
+
+  /**
+   * After each swap the shards count their built replicas again. That is waited for in this switch's
+   * turn, or a stream of other swaps could keep it from ever being ready.
+   */
+  private boolean stillReady(Owner owner) {
+    CatalogState state = term.state();
+    long version = state.production().current().version();
+    if (version != current().plan().fromVersion()) {
+      owner.recheck(state, current());
+    }
+    return version == readyAtVersion || areReady(watch(Shards.POLL_MILLIS));
   }
 
   private List<Progress> begin(Switch change) {
@@ -164,7 +221,7 @@ final class SwitchDriver {
     }
   }
 
-  private boolean attempt(Owner owner) {
+  private Outcome attempt(Owner owner) {
     leader.checkCancelled(task);
     Switch change =
         database.equals(DatabaseId.PRODUCTION)
@@ -184,13 +241,13 @@ final class SwitchDriver {
   private Switch openAttempt() {
     return term.decide(draft -> {
       Switch opened = current().attempting(draft.nextNumber());
-      draft.put(opened);
+      draft.put(task, opened);
       return opened;
     });
   }
 
-  /** Decides the open attempt, tells every shard, and returns whether they swapped. */
-  private boolean conclude(Outcome proposed, Owner owner) {
+  /** Decides the open attempt, tells every shard, and returns the decision. */
+  private Outcome conclude(Outcome proposed, Owner owner) {
     Switch change = current();
     Outcome outcome =
         shards.ask(
@@ -204,16 +261,15 @@ final class SwitchDriver {
     Failpoints.reach("catalog.switch.finished");
     term.update(draft -> {
       if (outcome == Outcome.COMMIT) {
-        draft.add(new Edit.RemoveSwitch(database));
         owner.swapped(draft, change, report);
       } else {
-        draft.put(change.aborted(report.longestBlockMicros()));
+        draft.put(task, change.aborted(report.longestBlockMicros()));
       }
     });
     Metrics.counter(
             "anabranch.catalog.swap.attempts", "outcome", outcome.name().toLowerCase(Locale.ROOT))
         .increment();
-    return outcome == Outcome.COMMIT;
+    return outcome;
   }
 
   /** No attempt is open here, and each earlier one was aborted, so it cannot be too late. */
@@ -226,10 +282,7 @@ final class SwitchDriver {
     }
     shards.askAll(cancel);
     Failpoints.reach("catalog.switch.cancelled");
-    term.update(draft -> {
-      draft.add(new Edit.RemoveSwitch(database));
-      draft.fail(task, failure);
-    });
+    term.update(draft -> draft.fail(task, failure));
   }
 
   private SwitchReport show(List<Progress> reports) {
@@ -271,7 +324,11 @@ final class SwitchDriver {
     return reports.stream().anyMatch(report -> report.phase() == phase);
   }
 
+  private static boolean all(List<Progress> reports, Phase phase) {
+    return reports.stream().allMatch(report -> report.phase() == phase);
+  }
+
   private Switch current() {
-    return term.state().switchOf(database);
+    return term.state().switchOf(task);
   }
 }

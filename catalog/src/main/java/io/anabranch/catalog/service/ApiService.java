@@ -134,6 +134,20 @@ public final class ApiService {
           return reports.status(name);
         });
     routes.add(
+        Endpoint.MERGE_PAUSE,
+        REVIEWERS,
+        (caller, name, _) -> {
+          commands.pause(caller, name);
+          return reports.status(name);
+        });
+    routes.add(
+        Endpoint.MERGE_RESUME,
+        REVIEWERS,
+        (caller, name, _) -> {
+          commands.resume(caller, name);
+          return reports.status(name);
+        });
+    routes.add(
         Endpoint.MERGE_CANCEL,
         REVIEWERS,
         (caller, name, _) -> {

@@ -51,21 +51,8 @@ public final class DdlService {
       }
     });
     Duration wait = Duration.ofMillis(Math.clamp(request.waitMillis(), 0, MAX_WAIT_MILLIS));
-    if (parkedAhead(
-            term.awaitUntil(
-                state ->
-                    !state.tasks().containsKey(id)
-                        || parkedAhead(state, id).isPresent()
-                        || awaitingRider(state, id).isPresent(),
-                wait),
-            id)
-        .isPresent()) {
-      term.update(draft ->
-          parkedAhead(draft.state(), id)
-              .ifPresent(merge ->
-                  draft.fail(
-                      Objects.requireNonNull(draft.state().tasks().get(id)), heldBy(merge))));
-    }
+    term.awaitUntil(
+        state -> !state.tasks().containsKey(id) || awaitingRider(state, id).isPresent(), wait);
     Task.Result result = term.state().results().get(id);
     if (result == null) {
       ProgressBoard.Activity activity = leader.board().of(id);
@@ -89,7 +76,8 @@ public final class DdlService {
     String id = taskId(gateway, request.database(), request.id());
     term.update(draft ->
         awaitingRider(draft.state(), id)
-            .ifPresent(change -> draft.put(change.with(Switch.Rider.PREPARED))));
+            .ifPresent(change ->
+ draft.put(Objects.requireNonNull(draft.state().tasks().get(id)), change.with(Switch.Rider.PREPARED))));
     return Done.DONE;
   }
 
@@ -152,29 +140,8 @@ public final class DdlService {
   /** Returns the task's switch, if that waits for the rows of its transaction. */
   private static Optional<Switch> awaitingRider(CatalogState state, String id) {
     return Optional.ofNullable(state.tasks().get(id))
-        .filter(
-            task -> !task.cancelled() && state.queue(task.database()).getFirst().id().equals(id))
-        .map(task -> state.switches().get(task.database()))
+        .filter(task -> !task.cancelled())
+        .flatMap(state::findSwitch)
         .filter(change -> change.rider() == Switch.Rider.AWAITED && change.failure() == null);
-  }
-
-  /** A ready or blocked merge keeps production's turn until someone acts, which may take days. */
-  private static Optional<Merge> parkedAhead(CatalogState state, String id) {
-    Task task = state.tasks().get(id);
-    Task first = task == null ? null : state.queue(task.database()).getFirst();
-    return first != null
-            && !first.cancelled()
-            && first.command() instanceof Task.RunMerge(long mergeId)
-        ? Optional.of(state.merge(mergeId)).filter(Merge::isParked)
-        : Optional.empty();
-  }
-
-  private static Failure heldBy(Merge merge) {
-    return Failure.of(
-        new SqlException(
-            SqlState.OBJECT_IN_USE,
-            "production's schema is held by the merge of branch " + merge.branchName(),
-            null,
-            "Finish or cancel that merge first."));
   }
 }

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
@@ -30,9 +32,10 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Opens, approves, applies and cancels merges. Repeating any of these has no second effect. */
+/** Opens, approves, applies, pauses and cancels merges. Repeating any of these has no second effect. */
 final class MergeCommands {
   private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration PAUSE_PATIENCE = Duration.ofSeconds(3);
 
   private final Leader leader;
   private final Term term;
@@ -59,8 +62,7 @@ final class MergeCommands {
     if (request.repeat()) {
       waived.add(Waiver.REPEAT);
     }
-    Switch change = state.switches().get(branch.id());
-    if (change != null && change.openAttempt() != 0) {
+    if (state.attempting(branch.id()).isPresent()) {
       // Its shards may show the new schema already, and the diff would lack it.
       throw new ApiException(Kind.UNAVAILABLE, "branch " + name + " is switching its schema");
     }
@@ -170,8 +172,8 @@ final class MergeCommands {
   }
 
   private static boolean isFollowing(CatalogState state, Branch branch) {
-    return state.switches().containsKey(branch.id())
-        && state.queue(branch.id()).getFirst().command() instanceof Task.Follow;
+    return state.queue(branch.id()).stream()
+        .anyMatch(task -> task.command() instanceof Task.Follow && state.findSwitch(task).isPresent());
   }
 
   void apply(Caller caller, String name, boolean postponeSwap) {
@@ -244,12 +246,7 @@ final class MergeCommands {
       if (isMerged(draft.state(), branch)) {
         return;
       }
-      Merge merge = openMerge(draft.state(), branch);
-      requireSteward(caller, branch, merge, "swap");
-      if (!merge.isUnderWay()) {
-        throw Guards.refused(
-            "the merge of " + name + " has not been applied; run: anabranch merge apply " + name);
-      }
+      Merge merge = appliedMerge(draft.state(), caller, name, "swap");
       carryOn(draft, caller, merge, false, "merge.swap");
     });
   }
@@ -261,9 +258,59 @@ final class MergeCommands {
         throw Guards.refused("the merge of " + merge.branchName() + " is already swapping");
       }
     } else if (merge.isParked() || merge.standing().postponeSwap() != postponeSwap) {
-      draft.put(merge.moved(merge.isParked() ? State.BUILDING : merge.state(), postponeSwap));
+      draft.put(merge.moved(merge.isParked() ? workingState(draft, merge) : merge.state(), postponeSwap));
       draft.audit(caller.name(), action, merge.branchName(), postponeSwap ? "swap postponed" : "");
     }
+  }
+
+  private static State workingState(Draft draft, Merge merge) {
+    return draft.state().switches().containsKey(merge.taskId()) ? State.BUILDING : State.QUEUED;
+  }
+
+  /** Returns once the shards have stopped, or after a moment if one does not answer. */
+  void pause(Caller caller, String name) {
+    Merge paused =
+        term.decide(draft -> {
+          Merge merge = appliedMerge(draft.state(), caller, name, "pause");
+          if (merge.state() == State.SWAPPING) {
+            throw Guards.refused("the merge of " + name + " has built its tables, and is swapping");
+          }
+          if (merge.state() != State.PAUSED) {
+            draft.put(merge.built(State.PAUSED, SwitchReport.NONE, null));
+            draft.audit(caller.name(), "merge.pause", name, "");
+          }
+          return merge;
+        });
+    term.awaitUntil(
+        state ->
+            !state.switches().containsKey(paused.taskId()) || !state.merge(paused.id()).isPausing(),
+        PAUSE_PATIENCE);
+  }
+
+  void resume(Caller caller, String name) {
+    term.update(draft -> {
+      if (isMerged(draft.state(), Guards.branch(draft.state(), name))) {
+        return;
+      }
+      Merge merge = appliedMerge(draft.state(), caller, name, "resume");
+      if (merge.state() == State.PAUSED) {
+        carryOn(draft, caller, merge, merge.standing().postponeSwap(), "merge.resume");
+      }
+    });
+  }
+
+  private static Merge appliedMerge(CatalogState state, Caller caller, String name, String verb) {
+    Branch branch = Guards.branch(state, name);
+    if (isMerged(state, branch)) {
+      throw Guards.refused("branch " + name + " has been merged, so there is nothing to " + verb);
+    }
+    Merge merge = openMerge(state, branch);
+    requireSteward(caller, branch, merge, verb);
+    if (!merge.isUnderWay()) {
+      throw Guards.refused(
+          "the merge of " + name + " has not been applied; run: anabranch merge apply " + name);
+    }
+    return merge;
   }
 
   void cancel(Caller caller, String name) {

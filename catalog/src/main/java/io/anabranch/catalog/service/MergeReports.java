@@ -1,5 +1,7 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
@@ -152,8 +154,9 @@ final class MergeReports {
     Branch branch = state.branch(merge.branch());
     Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
     ProgressBoard.Activity live = leader.board().of(merge.taskId());
+    boolean still = merge.state() == State.PAUSED && !merge.isPausing();
     SwitchReport report =
-        merge.isOpen() && !live.report().shards().isEmpty()
+        merge.isOpen() && !still && !live.report().shards().isEmpty()
             ? live.report()
             : merge.standing().report();
     List<MergeStatus.Shard> shards =
@@ -201,10 +204,11 @@ final class MergeReports {
         forecast == null ? null : forecast.slowest());
   }
 
+  /** Whoever follows a paused merge goes on waiting, or a script would take it for done. */
   private static boolean isSettled(CatalogState state, Merge merge) {
     Task task = state.tasks().get(merge.taskId());
     return task != null
-        ? merge.isParked() && !task.cancelled()
+        ? merge.isParked() && merge.state() != State.PAUSED && !task.cancelled()
         : !state.tasks().containsKey(merge.adoptionId());
   }
 
@@ -233,15 +237,14 @@ final class MergeReports {
   }
 
   private static List<String> waitingFor(CatalogState state, Merge merge) {
-    if (merge.state() != State.QUEUED) {
+    Task own = state.tasks().get(merge.taskId());
+    if (merge.state() != State.QUEUED || own == null) {
       return List.of();
     }
-    return state.queue(DatabaseId.PRODUCTION).stream()
-        .takeWhile(task -> !task.id().equals(merge.taskId()))
-        .map(task ->
-            task.command() instanceof Task.RunMerge(long id)
-                ? state.merge(id).branchName()
-                : "DDL by " + task.user())
+    var queue = new ProductionQueue(state);
+    return queue
+        .ahead(own, state.diff(state.branch(merge.branch())).forProduction())
+        .map(task -> queue.mergeOf(task).map(Merge::branchName).orElse("DDL by " + task.user()))
         .toList();
   }
 

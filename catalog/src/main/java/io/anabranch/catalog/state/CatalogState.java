@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import org.jspecify.annotations.Nullable;
 import io.anabranch.api.AuditLog;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
@@ -17,6 +18,8 @@ import java.util.SequencedMap;
  *
  * @param lastNumber the one counter behind every id, step, attempt and cut, so each of them only
  *     rises
+ * @param soleSwitches by database, in the state file of a release that ran one at a time
+ * @param switchesByTask null in such a file, until it is {@linkplain #upgraded upgraded}
  * @param usersVersion rises with each change to the users
  */
 public record CatalogState(
@@ -26,10 +29,11 @@ public record CatalogState(
     SequencedMap<Long, Merge> merges,
     SequencedMap<String, Task> tasks,
     SequencedMap<String, Task.Result> results,
-    SequencedMap<DatabaseId, Switch> switches,
+    SequencedMap<DatabaseId, Switch> soleSwitches,
     long usersVersion,
     SequencedMap<String, User> users,
-    SequencedMap<Long, AuditLog.Entry> audit) {
+    SequencedMap<Long, AuditLog.Entry> audit,
+    @Nullable SequencedMap<String, Switch> switchesByTask) {
   public static final String PRODUCTION_NAME = "production";
   static final CatalogState EMPTY =
       new CatalogState(
@@ -41,6 +45,7 @@ public record CatalogState(
           empty(),
           empty(),
           0,
+          empty(),
           empty(),
           empty());
 
@@ -56,8 +61,24 @@ public record CatalogState(
     return Objects.requireNonNull(merges.get(id));
   }
 
-  public Switch switchOf(DatabaseId database) {
-    return Objects.requireNonNull(switches.get(database));
+  /** Returns the switch of each task that has planned one and not ended, by the task's id. */
+  public SequencedMap<String, Switch> switches() {
+    return Objects.requireNonNull(switchesByTask);
+  }
+
+  public Optional<Switch> findSwitch(Task task) {
+    return Optional.ofNullable(switches().get(task.id()));
+  }
+
+  public Switch switchOf(Task task) {
+    return findSwitch(task).orElseThrow();
+  }
+
+  /** Returns the switch whose attempt is open in a database. Its shards may have swapped already. */
+  public Optional<Switch> attempting(DatabaseId database) {
+    return switches().values().stream()
+        .filter(change -> change.database().equals(database) && change.openAttempt() != 0)
+        .findFirst();
   }
 
   public Optional<Merge> latestMerge(DatabaseId branch) {
@@ -66,9 +87,15 @@ public record CatalogState(
         .findFirst();
   }
 
-  /** Returns a database's tasks. The first is the one that runs. */
+  /** Returns a database's tasks. On a branch, only the first runs. */
   public List<Task> queue(DatabaseId database) {
     return tasks.values().stream().filter(task -> task.database().equals(database)).toList();
+  }
+
+  /** Returns whether a task is being driven. Those of production find their own turns. */
+  public boolean hasWorker(Task task) {
+    return task.database().equals(DatabaseId.PRODUCTION)
+        || queue(task.database()).getFirst().id().equals(task.id());
   }
 
   public boolean isCancelled(Task task) {
@@ -98,7 +125,17 @@ public record CatalogState(
         production.at(base), production.since(base), branch.definition().edits());
   }
 
-  private static <K, V> SequencedMap<K, V> empty() {
+  /** Gives each switch of an older state file to its task, which was the first of its queue. */
+  CatalogState upgraded() {
+    if (switchesByTask != null) {
+      return this;
+    }
+    var replay = new Replay(this);
+    soleSwitches.values().forEach(change -> replay.apply(new Edit.PutSwitch(change, null)));
+    return replay.state();
+  }
+
+  static <K, V> SequencedMap<K, V> empty() {
     return Collections.unmodifiableSequencedMap(new LinkedHashMap<>());
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import java.time.Instant;
@@ -48,8 +49,8 @@ public final class Draft {
     add(new Edit.PutTask(task));
   }
 
-  public void put(Switch change) {
-    add(new Edit.PutSwitch(change));
+  public void put(Task task, Switch change) {
+    add(new Edit.PutSwitch(change, task.id()));
   }
 
   public void end(Task.Result result) {
@@ -75,7 +76,7 @@ public final class Draft {
 
   /** Ends a task that is still waiting, and asks one that runs to stop. */
   public void cancel(Task task) {
-    if (state().queue(task.database()).getFirst().id().equals(task.id())) {
+    if (state().hasWorker(task)) {
       put(task.cancel());
     } else {
       fail(task, Failure.CANCELLED);

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import org.jspecify.annotations.Nullable;
 import io.anabranch.api.AuditLog;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
@@ -35,15 +36,15 @@ public sealed interface Edit {
   @WireTag(0x769a7d)
   record PutTask(Task task) implements Edit {}
 
-  /** Takes a task off its queue and remembers how it ended. */
+  /** Takes a task off its queue, with its switch, and remembers how it ended. */
   @WireTag(0x840717)
   record EndTask(Task.Result result) implements Edit {}
 
-  /** Adds or replaces a database's switch. */
+  /** Adds or replaces a task's switch. Without an id, the task is the first of its queue. */
   @WireTag(0xeb3c5f)
-  record PutSwitch(Switch change) implements Edit {}
+  record PutSwitch(Switch change, @Nullable String taskId) implements Edit {}
 
-  /** Forgets a database's switch. */
+  /** Does nothing. Older logs have it just before the end of the switch's task. */
   @WireTag(0x5d1b51)
   record RemoveSwitch(DatabaseId database) implements Edit {}
 

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One merge of one revision of a branch.
  *
- * <p>REQUESTED becomes APPROVED, then QUEUED when it is applied, and BUILDING at its turn. With its
+ * <p>REQUESTED becomes APPROVED, then QUEUED when it is applied, and BUILDING once its tables are free. With its
  * shadows built it is BLOCKED by misfits, READY if the swap is postponed, or SWAPPING. A command
- * takes BLOCKED and READY back to BUILDING. It ends as MERGED, CANCELLED or REFUSED.
+ * takes BLOCKED and READY back to BUILDING. Until it is SWAPPING it may be PAUSED. It ends as MERGED, CANCELLED or REFUSED.
  */
 public record Merge(
     long id,
@@ -72,9 +72,14 @@ public record Merge(
     return isOpen() && signatures.applied() != null;
   }
 
-  /** Returns whether it holds production's turn while it waits for a command. */
+  /** Returns whether it waits for a command, and keeps its place meanwhile. */
   public boolean isParked() {
-    return state() == State.READY || state() == State.BLOCKED;
+    return state() == State.READY || state() == State.BLOCKED || state() == State.PAUSED;
+  }
+
+  /** Returns whether it is to pause, and its shards have yet to say where they stopped. */
+  public boolean isPausing() {
+    return state() == State.PAUSED && standing.report().shards().isEmpty();
   }
 
   public String taskId() {

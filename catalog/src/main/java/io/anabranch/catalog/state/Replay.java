@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import java.util.Objects;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
@@ -22,7 +23,7 @@ final class Replay {
   private SequencedMap<Long, Merge> merges;
   private SequencedMap<String, Task> tasks;
   private SequencedMap<String, Task.Result> results;
-  private SequencedMap<DatabaseId, Switch> switches;
+  private SequencedMap<String, Switch> switches;
   private long usersVersion;
   private SequencedMap<String, User> users;
   private SequencedMap<Long, AuditLog.Entry> audit;
@@ -34,7 +35,7 @@ final class Replay {
     merges = from.merges();
     tasks = from.tasks();
     results = from.results();
-    switches = from.switches();
+    switches = Objects.requireNonNullElse(from.switchesByTask(), CatalogState.empty());
     usersVersion = from.usersVersion();
     users = from.users();
     audit = from.audit();
@@ -48,10 +49,11 @@ final class Replay {
         merges,
         tasks,
         results,
-        switches,
+        CatalogState.empty(),
         usersVersion,
         users,
-        audit);
+        audit,
+        switches);
   }
 
   void apply(Edit edit) {
@@ -66,10 +68,15 @@ final class Replay {
       case Edit.PutTask(Task task) -> tasks = with(tasks, task.id(), task);
       case Edit.EndTask(Task.Result result) -> {
         tasks = without(tasks, result.id());
+        switches = without(switches, result.id());
         results = bounded(with(results, result.id(), result), KEPT_RESULTS, _ -> true);
       }
-      case Edit.PutSwitch(Switch change) -> switches = with(switches, change.database(), change);
-      case Edit.RemoveSwitch(DatabaseId database) -> switches = without(switches, database);
+      case Edit.PutSwitch put -> {
+        String task =
+            put.taskId() != null ? put.taskId() : state().queue(put.change().database()).getFirst().id();
+        switches = with(switches, task, put.change());
+      }
+      case Edit.RemoveSwitch _ -> {}
       case Edit.PutUser(User user) -> {
         users = with(users, user.name(), user);
         usersVersion++;

@@ -30,7 +30,8 @@ record StateFile(long index, CatalogState state) {
           || header.getInt() != Hashing.crc32c().hashBytes(bytes, HEADER_BYTES, length).asInt()) {
         throw new IOException(path + " is damaged, or a newer version wrote it");
       }
-      return Wire.decode(StateFile.class, bytes, HEADER_BYTES, length);
+      StateFile file = Wire.decode(StateFile.class, bytes, HEADER_BYTES, length);
+      return new StateFile(file.index, file.state.upgraded());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A database's schema switch in progress.
+ * A task's schema switch in progress.
  *
  * @param openAttempt logged before any shard is asked to arm, and 0 again once all have finished it
  * @param failure logged before any shard is asked to cancel

@@ -142,6 +142,19 @@ public record SchemaChange(
     return tables.stream().filter(change -> change.id().equals(id)).findFirst();
   }
 
+  /** Returns whether a schema has this change's tables just as the change expects to find them. */
+  public boolean startsFrom(Schema schema) {
+    Map<TableId, Table> present = new HashMap<>();
+    schema.tables().forEach(table -> present.put(table.id(), table));
+    return tables.stream()
+        .allMatch(change ->
+            switch (change) {
+              case TableChange.Created _ -> !present.containsKey(change.id());
+              case TableChange.Altered altered -> altered.before().equals(present.get(change.id()));
+              case TableChange.Dropped dropped -> dropped.before().equals(present.get(change.id()));
+            });
+  }
+
   /** Returns the schema after this change, one version higher. */
   public Schema applyTo(Schema schema) {
     Map<TableId, Table> result = new LinkedHashMap<>();

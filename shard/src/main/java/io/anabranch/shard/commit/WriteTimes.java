@@ -1,6 +1,6 @@
 package io.anabranch.shard.commit;
 
-import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
@@ -43,6 +43,6 @@ public final class WriteTimes {
 
   /** Followers may be building for a switch while the leader is not. */
   private boolean building() {
-    return term.state().switches().all().values().stream().anyMatch(SwitchRecord::active);
+    return term.state().switches().values().stream().anyMatch(DatabaseSwitches::building);
   }
 }

@@ -196,7 +196,7 @@ public final class Leader {
   private void purgeDroppedDatabases() {
     ShardState state = term.state();
     Stream.concat(
-            state.switches().all().keySet().stream(),
+            state.switches().keySet().stream(),
             Stream.concat(
                     state.counters().all().keySet().stream(),
                     state.counterAliases().all().keySet().stream())

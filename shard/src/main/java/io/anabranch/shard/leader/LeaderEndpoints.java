@@ -197,6 +197,7 @@ public final class LeaderEndpoints {
   private void serveSwitches(Set<NodeKind> catalog, Set<NodeKind> deciders) {
     serve(SwitchRequests.Begin.class, catalog, (leader, request) -> leader.switches.begin(request));
     serve(SwitchRequests.Watch.class, catalog, (leader, request) -> leader.switches.watch(request));
+    serve(SwitchRequests.Pause.class, catalog, (leader, request) -> leader.switches.pause(request));
     serve(SwitchRequests.Arm.class, catalog, (leader, request) -> leader.switches.arm(request));
     serve(
         SwitchRequests.Decide.class,

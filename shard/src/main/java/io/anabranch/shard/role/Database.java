@@ -1,5 +1,6 @@
 package io.anabranch.shard.role;
 
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -30,7 +31,7 @@ public interface Database {
    */
   int rowCost(TableId table);
 
-  /** Returns a table as the pending switch will have it. Its trees must be complete. */
+  /** Returns a table as its pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);
 
   /** Returns false while the pending switch cannot name its trees yet, or may not read them. */
@@ -40,16 +41,16 @@ public interface Database {
   boolean hasMisfits(TableId table, StoreReader store);
 
   /**
-   * Returns the trees that must be complete before the pending switch can swap. They may be
+   * Returns the trees that must be complete before a pending switch can swap. They may be
    * replaced until it is armed.
    */
-  Set<TreeId> switchTrees();
+  Set<TreeId> switchTrees(SwitchPlan plan);
 
   /**
-   * Returns the rows that stop the pending switch. For production, finding none takes constant
+   * Returns the rows that stop a pending switch. For production, finding none takes constant
    * time.
    */
-  Misfit.Listing switchMisfits(StoreReader store, int limit);
+  Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit);
 
   List<SwitchRequests.TableSize> sizes(Store store);
 }

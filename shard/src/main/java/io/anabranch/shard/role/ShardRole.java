@@ -79,7 +79,7 @@ public interface ShardRole extends AutoCloseable {
 
   void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);
 
-  void cancelSwitch(Batch batch, DatabaseId id, long epochMillis);
+  void cancelSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);
 
   /** Makes the pending switch the schema and returns its position. Its trees are complete here. */
   long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis);

@@ -193,7 +193,7 @@ public final class Applier {
 
   private void purge(Batch batch, DatabaseId database) {
     if (role.database(database) == null) {
-      state.switches().remove(batch, database);
+      state.forgetSwitches(batch, database);
       new CounterApplier(state).purge(batch, database);
     }
   }

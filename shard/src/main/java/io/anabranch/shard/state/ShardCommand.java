@@ -113,6 +113,10 @@ public sealed interface ShardCommand {
   record Begin(DatabaseId database, long switchId, SwitchPlan plan, long epochMillis)
       implements Switching {}
 
+  /** Stops the building of the shadows, keeping what is built, or starts it again. */
+  @WireTag(0x7c52e9)
+  record Pause(DatabaseId database, long switchId, boolean paused) implements Switching {}
+
   /** This shard's vote: from here on it can always swap. */
   @WireTag(0x81c4e4)
   record Arm(DatabaseId database, long switchId, long attempt, long rows) implements Switching {}

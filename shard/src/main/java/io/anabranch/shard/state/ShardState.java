@@ -1,5 +1,7 @@
 package io.anabranch.shard.state;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.anabranch.base.WireTag;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.Notice;
@@ -44,8 +46,10 @@ public final class ShardState {
       new MetaTable<>('l', TransactionId.class, StagedWrites.class);
   private final MetaTable<TransactionId, Decision> decisions =
       new MetaTable<>('d', TransactionId.class, Decision.class);
-  private final MetaTable<DatabaseId, SwitchRecord> switches =
-      new MetaTable<>('s', DatabaseId.class, SwitchRecord.class);
+  private final MetaTable<DatabaseId, SoleSwitch> soleSwitches =
+      new MetaTable<>('s', DatabaseId.class, SoleSwitch.class);
+  private final MetaTable<DatabaseId, DatabaseSwitches> switches =
+      new MetaTable<>('w', DatabaseId.class, DatabaseSwitches.class);
   private final MetaTable<CounterKey, Long> counters =
       new MetaTable<>('c', CounterKey.class, Long.class);
   private final MetaTable<CounterKey, CounterKey> counterAliases =
@@ -63,6 +67,7 @@ public final class ShardState {
             saved,
             staged,
             decisions,
+            soleSwitches,
             switches,
             counters,
             counterAliases,
@@ -104,8 +109,14 @@ public final class ShardState {
     return decisions;
   }
 
-  public MetaTable<DatabaseId, SwitchRecord> switches() {
-    return switches;
+  /** Returns the switches of each database that has had any. */
+  public Map<DatabaseId, DatabaseSwitches> switches() {
+    if (soleSwitches.all().isEmpty()) {
+      return switches.all();
+    }
+    var all = new LinkedHashMap<>(switches.all());
+    soleSwitches.all().forEach((database, sole) -> all.put(database, sole.upgraded()));
+    return all;
   }
 
   public MetaTable<CounterKey, Long> counters() {
@@ -131,8 +142,27 @@ public final class ShardState {
         : receipt.sequence() > id.sequence();
   }
 
-  public SwitchRecord switchOf(DatabaseId database) {
-    return Objects.requireNonNullElse(switches.get(database), SwitchRecord.NONE);
+  public DatabaseSwitches switchesOf(DatabaseId database) {
+    DatabaseSwitches known = switches.get(database);
+    if (known != null) {
+      return known;
+    }
+    SoleSwitch sole = soleSwitches.get(database);
+    return sole == null ? DatabaseSwitches.NONE : sole.upgraded();
+  }
+
+  public SwitchRecord switchOf(DatabaseId database, long switchId) {
+    return switchesOf(database).get(switchId);
+  }
+
+  void setSwitches(Batch batch, DatabaseId database, DatabaseSwitches next) {
+    soleSwitches.remove(batch, database);
+    switches.put(batch, database, next);
+  }
+
+  void forgetSwitches(Batch batch, DatabaseId database) {
+    soleSwitches.remove(batch, database);
+    switches.remove(batch, database);
   }
 
   public Marker marker() {

@@ -1,5 +1,8 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.shard.state.DatabaseSwitches.History;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.change.Footprint;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -9,7 +12,6 @@ import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.SwitchRecord.Decision;
-import io.anabranch.shard.state.SwitchRecord.History;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
@@ -33,9 +35,9 @@ final class SwitchApplier {
 
   Set<TreeId> requires(ShardCommand.Swap swap) {
     Database database = role.database(swap.database());
-    return database != null
-            && state.switchOf(swap.database()).armedFor(swap.switchId(), swap.attempt())
-        ? database.switchTrees()
+    SwitchRecord record = state.switchOf(swap.database(), swap.switchId());
+    return database != null && record.armedFor(swap.attempt())
+        ? database.switchTrees(record.activePlan())
         : Set.of();
   }
 
@@ -44,35 +46,59 @@ final class SwitchApplier {
     if (database == null) {
       return;
     }
-    SwitchRecord present = state.switchOf(command.database());
-    boolean current = present.active() && present.switchId() == command.switchId();
-    SwitchRecord next =
+    DatabaseSwitches all = state.switchesOf(command.database());
+    SwitchRecord present = all.get(command.switchId());
+    DatabaseSwitches next =
         switch (command) {
-          case ShardCommand.Begin begin -> begin(batch, present, database, begin);
-          case ShardCommand.Cancel cancel -> cancel(batch, present, cancel);
-          case ShardCommand.Arm arm -> current ? arm(present, arm) : present;
-          case ShardCommand.Decide decide -> current ? decide(present, decide) : present;
-          case ShardCommand.Disarm disarm -> current ? disarm(present, disarm) : present;
+          case ShardCommand.Begin begin -> begin(batch, all, database.schema(), begin);
+          case ShardCommand.Cancel cancel -> changed(all, cancel(batch, present, cancel));
+          case ShardCommand.Pause pause -> changed(all, pause(present, pause));
+          case ShardCommand.Arm arm -> all.armed() == null ? changed(all, arm(present, arm)) : all;
+          case ShardCommand.Decide decide ->
+              present.active() ? changed(all, decide(present, decide)) : all;
+          case ShardCommand.Disarm disarm ->
+              present.active() ? changed(all, disarm(present, disarm)) : all;
           case ShardCommand.Swap swap ->
-              present.armedFor(swap.switchId(), swap.attempt())
-                  ? swap(batch, present, swap)
-                  : present;
+              present.armedFor(swap.attempt()) ? swap(batch, all, database.schema(), swap) : all;
         };
-    if (!next.equals(present)) {
-      state.switches().put(batch, command.database(), next);
+    if (!next.equals(all)) {
+      state.setSwitches(batch, command.database(), next);
     }
   }
 
-  private SwitchRecord begin(
-      Batch batch, SwitchRecord present, Database database, ShardCommand.Begin begin) {
-    if (present.active()
-        || begin.switchId() <= present.switchId()
-        || begin.plan().fromVersion() != database.schema().version()) {
-      return present;
+  private static DatabaseSwitches changed(DatabaseSwitches all, SwitchRecord next) {
+    return next.equals(all.get(next.switchId())) ? all : all.with(next);
+  }
+
+  private DatabaseSwitches begin(
+      Batch batch, DatabaseSwitches all, Schema schema, ShardCommand.Begin begin) {
+    if (all.get(begin.switchId()).phase() != Phase.UNKNOWN || !mayBegin(all, schema, begin)) {
+      return all;
     }
     role.beginSwitch(batch, begin.database(), begin.plan(), begin.epochMillis());
     new CounterApplier(state).follow(batch, begin.database(), begin.plan().change());
-    return present.begun(begin.switchId(), begin.plan());
+    return all.begun(begin.switchId(), begin.plan());
+  }
+
+  /** The catalog keeps switches apart, and this checks that it did. */
+  private static boolean mayBegin(DatabaseSwitches all, Schema schema, ShardCommand.Begin begin) {
+    SwitchPlan plan = begin.plan();
+    boolean overtaken = begin.switchId() < all.newest();
+    if (plan.overlap() == null && !overtaken) {
+      return all.active().isEmpty() && plan.fromVersion() == schema.version();
+    }
+    Footprint footprint = Footprint.of(plan.change());
+    return plan.fromVersion() <= schema.version()
+        && (plan.fromVersion() == schema.version() || plan.change().startsFrom(schema))
+        && all.supersededBy(begin.switchId(), plan).isEmpty()
+        && all.active().stream()
+            .noneMatch(other -> footprint.overlaps(Footprint.of(other.change())));
+  }
+
+  private static SwitchRecord pause(SwitchRecord present, ShardCommand.Pause pause) {
+    return present.phase() == Phase.BUILDING || present.phase() == Phase.PAUSED
+        ? present.moved(pause.paused() ? Phase.PAUSED : Phase.BUILDING)
+        : present;
   }
 
   private static SwitchRecord arm(SwitchRecord present, ShardCommand.Arm arm) {
@@ -90,7 +116,7 @@ final class SwitchApplier {
     }
     boolean commits =
         decide.proposed() == Outcome.COMMIT
-            && present.armedFor(decide.switchId(), decide.attempt());
+            && present.armedFor(decide.attempt());
     return present.decided(
         commits
             ? new Decision(decide.attempt(), decision.abortedThrough())
@@ -105,8 +131,10 @@ final class SwitchApplier {
         : present.disarmed(disarm.attempt(), disarm.longestBlockMicros());
   }
 
-  private SwitchRecord swap(Batch batch, SwitchRecord present, ShardCommand.Swap swap) {
-    SwitchPlan plan = Objects.requireNonNull(present.plan());
+  private DatabaseSwitches swap(
+      Batch batch, DatabaseSwitches all, Schema schema, ShardCommand.Swap swap) {
+    SwitchRecord present = all.get(swap.switchId());
+    SwitchPlan plan = present.activePlan().from(schema.version());
     var translation = new Translation(plan.change());
     for (var entry : List.copyOf(state.prepared().all().entrySet())) {
       if (entry.getValue().database().equals(swap.database())) {
@@ -116,14 +144,8 @@ final class SwitchApplier {
       }
     }
     long position = role.swap(batch, swap.database(), plan, swap.epochMillis());
-    return present.swapped(
-        swap.longestBlockMicros(),
-        new History(
-            swap.switchId(),
-            swap.attempt(),
-            position,
-            plan,
-            rewrittenAfter(present.history(), plan, swap.database())));
+    return all.with(present.swapped(swap.longestBlockMicros(), position))
+        .with(new History(swap.switchId(), plan, rewrittenAfter(all.history(), plan, swap.database())));
   }
 
   private Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan, DatabaseId id) {
@@ -147,15 +169,12 @@ final class SwitchApplier {
   /** Cancelling a switch that has not begun here keeps its late Begin out. */
   private SwitchRecord cancel(Batch batch, SwitchRecord present, ShardCommand.Cancel cancel) {
     if (!present.active()) {
-      return cancel.switchId() > present.switchId()
-          ? present.cancelled(cancel.switchId())
-          : present;
+      return present.phase() == Phase.UNKNOWN ? present.cancelled() : present;
     }
-    if (cancel.switchId() != present.switchId()
-        || present.decision().committed() != SwitchRecord.NO_ATTEMPT) {
+    if (present.decision().committed() != SwitchRecord.NO_ATTEMPT) {
       return present;
     }
-    role.cancelSwitch(batch, cancel.database(), cancel.epochMillis());
-    return present.cancelled(cancel.switchId());
+    role.cancelSwitch(batch, cancel.database(), present.activePlan(), cancel.epochMillis());
+    return present.cancelled();
   }
 }

@@ -10,13 +10,14 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A database's latest switch on this shard. BUILDING and ARMED alternate, once for each attempt,
- * until SWAPPED or CANCELLED.
+ * One switch on this shard. It is UNKNOWN until it begins. Then BUILDING and ARMED alternate, once
+ * for each attempt, until SWAPPED or CANCELLED. Between attempts, it may be PAUSED.
  *
- * @param plan null once the switch has ended
- * @param attempt the armed attempt, or else the highest that has ended here
- * @param rows how many rows the shadows were built from, once armed
+ * @param plan null unless the switch is pending
+ * @param attempt the armed or swapped attempt, or else the highest that has ended here
  * @param decision meaningful on the decision shard only
+ * @param rows how many rows the shadows were built from, once armed
+ * @param position the swap's, or 0
  */
 public record SwitchRecord(
     long switchId,
@@ -26,44 +27,29 @@ public record SwitchRecord(
     Decision decision,
     long longestBlockMicros,
     long rows,
-    History history) {
-  public static final long NO_ATTEMPT = -1;
+    long position) {
 
-  static final SwitchRecord NONE =
-      new SwitchRecord(
-          -1,
-          Phase.CANCELLED,
-          null,
-          NO_ATTEMPT,
-          Decision.OPEN,
-          0,
-          0,
-          new History(-1, NO_ATTEMPT, 0, null, Map.of()));
+  public static final long NO_ATTEMPT = -1;
 
   /** The decision records of all attempts: at most one commits, and the others are aborted. */
   public record Decision(long committed, long abortedThrough) {
     static final Decision OPEN = new Decision(NO_ATTEMPT, NO_ATTEMPT);
   }
 
-  /**
-   * What outlasts a switch: the last one that swapped.
-   *
-   * @param plan for the transactions that were saved before it
-   * @param rewrittenAt the schema version that last rewrote each table's values
-   */
-  public record History(
-      long switchId,
-      long attempt,
-      long position,
-      @Nullable SwitchPlan plan,
-      Map<TableId, Long> rewrittenAt) {}
+  static SwitchRecord of(long switchId, Phase phase) {
+    return new SwitchRecord(switchId, phase, null, NO_ATTEMPT, Decision.OPEN, 0, 0, 0);
+  }
+
+  static SwitchRecord begun(long switchId, SwitchPlan plan) {
+    return new SwitchRecord(switchId, Phase.BUILDING, plan, NO_ATTEMPT, Decision.OPEN, 0, 0, 0);
+  }
 
   public boolean active() {
     return plan != null;
   }
 
-  public boolean armedFor(long id, long anAttempt) {
-    return switchId == id && phase == Phase.ARMED && attempt == anAttempt;
+  public boolean armedFor(long anAttempt) {
+    return phase == Phase.ARMED && attempt == anAttempt;
   }
 
   public SwitchPlan activePlan() {
@@ -75,40 +61,38 @@ public record SwitchRecord(
   }
 
   /** Returns an attempt's decision, once a {@link ShardCommand.Decide} for it has been applied. */
-  public Outcome outcome(long id, long anAttempt) {
+  public Outcome outcome(long anAttempt) {
     boolean committed =
-        (switchId == id && decision.committed() == anAttempt)
-            || (history.switchId() == id && history.attempt() == anAttempt);
+        decision.committed() == anAttempt || (phase == Phase.SWAPPED && attempt == anAttempt);
     return committed ? Outcome.COMMIT : Outcome.ABORT;
-  }
-
-  SwitchRecord begun(long id, SwitchPlan newPlan) {
-    return new SwitchRecord(id, Phase.BUILDING, newPlan, NO_ATTEMPT, Decision.OPEN, 0, 0, history);
   }
 
   SwitchRecord armed(long newAttempt, long rowsCopied) {
     return new SwitchRecord(
-        switchId, Phase.ARMED, plan, newAttempt, decision, longestBlockMicros, rowsCopied, history);
+        switchId, Phase.ARMED, plan, newAttempt, decision, longestBlockMicros, rowsCopied, 0);
   }
 
   SwitchRecord decided(Decision newDecision) {
-    return new SwitchRecord(
-        switchId, phase, plan, attempt, newDecision, longestBlockMicros, rows, history);
+    return new SwitchRecord(switchId, phase, plan, attempt, newDecision, longestBlockMicros, rows, 0);
+  }
+
+  SwitchRecord moved(Phase next) {
+    return new SwitchRecord(switchId, next, plan, attempt, decision, longestBlockMicros, rows, 0);
   }
 
   SwitchRecord disarmed(long ended, long blockMicros) {
     return new SwitchRecord(
         switchId,
-        Phase.BUILDING,
+        phase == Phase.ARMED ? Phase.BUILDING : phase,
         plan,
         Math.max(attempt, ended),
         decision,
         Math.max(longestBlockMicros, blockMicros),
         rows,
-        history);
+        0);
   }
 
-  SwitchRecord swapped(long blockMicros, History newHistory) {
+  SwitchRecord swapped(long blockMicros, long swapPosition) {
     return new SwitchRecord(
         switchId,
         Phase.SWAPPED,
@@ -117,18 +101,11 @@ public record SwitchRecord(
         decision,
         Math.max(longestBlockMicros, blockMicros),
         rows,
-        newHistory);
+        swapPosition);
   }
 
-  SwitchRecord cancelled(long id) {
+  SwitchRecord cancelled() {
     return new SwitchRecord(
-        id,
-        Phase.CANCELLED,
-        null,
-        NO_ATTEMPT,
-        Decision.OPEN,
-        id == switchId ? longestBlockMicros : 0,
-        0,
-        history);
+        switchId, Phase.CANCELLED, null, NO_ATTEMPT, Decision.OPEN, longestBlockMicros, 0, 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.model.change.SchemaChange;
@@ -63,7 +64,7 @@ final class Attempt {
   private final long switchId;
   private final long number;
   private final long startNanos;
-  private final SchemaChange change;
+  private final SwitchPlan plan;
   private final boolean resets;
   private final FitCheck check;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
@@ -84,7 +85,7 @@ final class Attempt {
     this.switchId = record.switchId();
     this.number = number;
     this.startNanos = term.nanos();
-    this.change = record.change();
+    this.plan = record.activePlan();
     this.resets = record.activePlan().resets();
     this.check = new FitCheck(term, transactions.locks(), database, record.activePlan());
   }
@@ -102,8 +103,8 @@ final class Attempt {
     return term.nanos() - startNanos < ARMED_LIMIT.toNanos() && shadowsComplete();
   }
 
-  long switchId() {
-    return switchId;
+  SwitchKey key() {
+    return new SwitchKey(database, switchId);
   }
 
   /** Completes, in a task of its own, once the attempt has swapped or ended. */
@@ -230,7 +231,7 @@ final class Attempt {
       Failpoints.reach("switch.disarming");
       // Whatever is let go now follows this entry in the log, so it need not wait for it.
       term.propose(
-          new ShardCommand.Disarm(database, switchId, number, gates.longestBlockMicros(database)));
+          new ShardCommand.Disarm(database, switchId, number, gates.longestBlockMicros(key())));
       end();
     }
   }
@@ -247,7 +248,7 @@ final class Attempt {
     armed();
     return term.propose(new ShardCommand.Arm(database, switchId, number, rows))
         .thenRun(() -> {
-          if (term.state().switchOf(database).armedFor(switchId, number)) {
+          if (term.state().switchOf(database, switchId).armedFor(number)) {
             Failpoints.reach("switch.armed");
           } else if (stage == Stage.ARMED) {
             end();
@@ -266,11 +267,11 @@ final class Attempt {
     Failpoints.reach("switch.swapping");
     term.propose(
             new ShardCommand.Swap(
-                database, switchId, number, gates.longestBlockMicros(database), term.epochMillis()))
+                database, switchId, number, gates.longestBlockMicros(key()), term.epochMillis()))
         .thenRun(() -> {
           if (term.shard().role().database(database) != null
-              && term.state().switchOf(database).history().switchId() == switchId) {
-            transactions.swapped(database, change);
+              && term.state().switchesOf(database).history().switchId() == switchId) {
+            transactions.swapped(database, plan.change());
             Failpoints.reach("switch.swapped");
           }
           end();
@@ -279,7 +280,7 @@ final class Attempt {
 
   private CompletableFuture<Void> blockUntil(CompletableFuture<Void> released) {
     long since = term.nanos();
-    return released.whenComplete((_, _) -> gates.blocked(database, term.nanos() - since));
+    return released.whenComplete((_, _) -> gates.blocked(key(), term.nanos() - since));
   }
 
   private boolean preparedFit() {
@@ -301,6 +302,6 @@ final class Attempt {
     Database present = term.shard().role().database(database);
     return present != null
         && present.switchPlanned()
-        && Trees.complete(term.shard().store(), present.switchTrees());
+        && Trees.complete(term.shard().store(), present.switchTrees(plan));
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import java.util.function.Predicate;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests;
@@ -28,7 +29,7 @@ public final class Gates implements CommitGate {
   private final Term term;
   private final Transactions transactions;
   private final Map<DatabaseId, Attempt> attempts = new LinkedHashMap<>();
-  private final Map<DatabaseId, Long> longestBlockNanos = new HashMap<>();
+  private final Map<SwitchKey, Long> longestBlockNanos = new HashMap<>();
 
   public Gates(Term term, Transactions transactions) {
     this.term = term;
@@ -39,10 +40,9 @@ public final class Gates implements CommitGate {
   public void resume() {
     term.state()
         .switches()
-        .all()
-        .forEach((database, record) -> {
-          if (record.phase() == SwitchRequests.Phase.ARMED
-              && term.shard().role().database(database) != null) {
+        .forEach((database, switches) -> {
+          SwitchRecord record = switches.armed();
+          if (record != null && term.shard().role().database(database) != null) {
             start(database, record, record.attempt()).resume();
           }
         });
@@ -93,22 +93,21 @@ public final class Gates implements CommitGate {
     return attempt.over();
   }
 
-  void blocked(DatabaseId database, long nanos) {
+  void blocked(SwitchKey key, long nanos) {
     BLOCKS.record(nanos, TimeUnit.NANOSECONDS);
-    longestBlockNanos.merge(database, nanos, Math::max);
+    longestBlockNanos.merge(key, nanos, Math::max);
   }
 
-  long longestBlockMicros(DatabaseId database) {
-    return TimeUnit.NANOSECONDS.toMicros(longestBlockNanos.getOrDefault(database, 0L));
+  long longestBlockMicros(SwitchKey key) {
+    return TimeUnit.NANOSECONDS.toMicros(longestBlockNanos.getOrDefault(key, 0L));
   }
 
-  /** Ends the database's attempt and its count, because its switch is gone. */
-  void forget(DatabaseId database) {
-    Attempt attempt = attempts.get(database);
-    if (attempt != null) {
-      attempt.end();
-    }
-    longestBlockNanos.remove(database);
+  /** Ends the attempts of switches that are gone, and forgets their counts. */
+  void forget(Predicate<SwitchKey> gone) {
+    List.copyOf(attempts.values()).stream()
+        .filter(attempt -> gone.test(attempt.key()))
+        .forEach(Attempt::end);
+    longestBlockNanos.keySet().removeIf(gone);
   }
 
   void remove(DatabaseId database, Attempt attempt) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import java.util.function.Predicate;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.KeyRange;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a switch's shadows are from being ready: built here, built on the role's quorum, and
  * found the same there. Each leader finds that out for itself, which takes at most one log entry.
+ *
+ * <p>It is found out again after each swap of another switch. A replica that was late for that one
+ * applies nothing until it has built, so it must not count for this one either. Otherwise two swaps
+ * could leave the leader as the only replica that can serve.
  */
 final class Readiness {
   private static final int MISFITS_LISTED = 100;
@@ -42,13 +47,15 @@ final class Readiness {
   private static final class Shadows {
     final Set<TreeId> trees;
     final PeerProgress peers;
+    final long schemaVersion;
 
     /** Null until the trees are complete here. */
     @Nullable CompletableFuture<Void> quorum;
 
     Phase phase = Phase.VERIFYING;
 
-    Shadows(Set<TreeId> trees, PeerProgress peers) {
+    Shadows(Set<TreeId> trees, PeerProgress peers, long schemaVersion) {
+      this.schemaVersion = schemaVersion;
       this.trees = trees;
       this.peers = peers;
     }
@@ -57,7 +64,7 @@ final class Readiness {
   private final Term term;
   private final ReplicaSurvey survey;
   private final Runnable onChange;
-  private final Map<DatabaseId, Shadows> known = new HashMap<>();
+  private final Map<SwitchKey, Shadows> known = new HashMap<>();
 
   Readiness(Term term, ReplicaSurvey survey, Runnable onChange) {
     this.term = term;
@@ -66,17 +73,17 @@ final class Readiness {
   }
 
   /** Returns the phase of an active switch that is not armed, and starts what is due. */
-  Phase phase(DatabaseId id) {
-    Database database = term.database(id);
+  Phase phase(SwitchKey key) {
+    Database database = term.database(key.database());
     Store store = term.shard().store();
     if (!database.switchPlanned()) {
       return Phase.BUILDING;
     }
-    Set<TreeId> trees = database.switchTrees();
+    Set<TreeId> trees = database.switchTrees(plan(key));
     if (!Trees.complete(store, trees)) {
       return Trees.failure(store, trees).isPresent() ? Phase.FAILED : Phase.BUILDING;
     }
-    Shadows shadows = shadows(id, trees);
+    Shadows shadows = shadows(key, trees);
     if (shadows.quorum == null) {
       verify(shadows);
     }
@@ -89,10 +96,10 @@ final class Readiness {
    * @param obstacle what it waits for, if the shadows are ready and the shard is not
    */
   Progress progress(
-      DatabaseId id, Phase phase, @Nullable String obstacle, long longestBlockMicros) {
-    Database database = term.database(id);
+      SwitchKey key, Phase phase, @Nullable String obstacle, long longestBlockMicros) {
+    Database database = term.database(key.database());
     Store store = term.shard().store();
-    Set<TreeId> trees = database.switchPlanned() ? database.switchTrees() : Set.of();
+    Set<TreeId> trees = database.switchPlanned() ? database.switchTrees(plan(key)) : Set.of();
     Outlook outlook;
     Phase shown = phase;
     if (obstacle != null) {
@@ -102,7 +109,7 @@ final class Readiness {
     } else if (!database.switchPlanned()) {
       outlook = new Outlook(TreeProgress.of(store, trees), new Wait(0, "the feed to catch up"));
     } else {
-      outlook = shadows(id, trees).peers.look(quorum());
+      outlook = shadows(key, trees).peers.look(quorum());
       shown = outlook.progress().copying() ? Phase.BUILDING : Phase.VERIFYING;
     }
     String failure =
@@ -124,9 +131,9 @@ final class Readiness {
   }
 
   /** Lists the misfits as of now. On a branch that may take a scan, so it runs off the loop. */
-  CompletableFuture<Misfit.Listing> misfits(DatabaseId id) {
-    Database database = term.database(id);
-    SwitchPlan plan = term.state().switchOf(id).activePlan();
+  CompletableFuture<Misfit.Listing> misfits(SwitchKey key) {
+    Database database = term.database(key.database());
+    SwitchPlan plan = plan(key);
     Snapshot snapshot = term.shard().store().snapshot();
     return term.onLoop(
         term.shard()
@@ -134,7 +141,7 @@ final class Readiness {
             .offload(() -> {
               try (snapshot) {
                 return unwantedRow(plan, database, snapshot)
-                    .orElseGet(() -> database.switchMisfits(snapshot, MISFITS_LISTED));
+                    .orElseGet(() -> database.switchMisfits(plan, snapshot, MISFITS_LISTED));
               }
             }));
   }
@@ -160,23 +167,33 @@ final class Readiness {
     return Optional.empty();
   }
 
-  void forget(DatabaseId id) {
-    Shadows dropped = known.remove(id);
-    if (dropped != null && dropped.quorum != null) {
-      dropped.quorum.cancel(false);
+  void forget(Predicate<SwitchKey> gone) {
+    for (SwitchKey key : known.keySet().stream().filter(gone).toList()) {
+      Shadows dropped = known.remove(key);
+      if (dropped != null && dropped.quorum != null) {
+        dropped.quorum.cancel(false);
+      }
     }
+  }
+
+  private SwitchPlan plan(SwitchKey key) {
+    return term.state().switchOf(key.database(), key.id()).activePlan();
   }
 
   private BuildQuorum quorum() {
     return term.shard().role().switchQuorum();
   }
 
-  private Shadows shadows(DatabaseId id, Set<TreeId> trees) {
-    Shadows shadows = known.get(id);
-    if (shadows == null || !shadows.trees.equals(trees)) {
-      forget(id);
-      shadows = new Shadows(trees, new PeerProgress(term.shard(), survey, trees));
-      known.put(id, shadows);
+  private Shadows shadows(SwitchKey key, Set<TreeId> trees) {
+    long version = term.database(key.database()).schema().version();
+    Shadows shadows = known.get(key);
+    boolean sameTrees = shadows != null && shadows.trees.equals(trees);
+    if (shadows == null || !sameTrees || shadows.schemaVersion != version) {
+      PeerProgress peers =
+          shadows != null && sameTrees ? shadows.peers : new PeerProgress(term.shard(), survey, trees);
+      forget(key::equals);
+      shadows = new Shadows(trees, peers, version);
+      known.put(key, shadows);
     }
     return shadows;
   }

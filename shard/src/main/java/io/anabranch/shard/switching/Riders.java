@@ -118,11 +118,10 @@ public final class Riders {
     if (!isUnderWay(request.database(), request.switchId())) {
       throw Transactions.overtaken("Its own schema change was given up.");
     }
-    return term.state().switchOf(request.database());
+    return term.state().switchOf(request.database(), request.switchId());
   }
 
   private boolean isUnderWay(DatabaseId database, long switchId) {
-    SwitchRecord record = term.state().switchOf(database);
-    return record.active() && record.switchId() == switchId;
+    return term.state().switchOf(database, switchId).active();
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import java.util.function.Predicate;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
@@ -38,7 +39,7 @@ public final class Switches {
 
   private static final Duration LONGEST_LOOK = Duration.ofMillis(10);
 
-  private record Watcher(DatabaseId database, long switchId, CompletableFuture<Void> woken) {}
+  private record Watcher(SwitchKey key, CompletableFuture<Void> woken) {}
 
   private final Term term;
   private final Gates gates;
@@ -91,48 +92,60 @@ public final class Switches {
 
   private CompletableFuture<Progress> beginPrepared(SwitchRequests.Begin request) {
     DatabaseId id = request.database();
+    var key = new SwitchKey(id, request.switchId());
     term.database(id);
-    SwitchRecord record = term.state().switchOf(id);
-    if (request.switchId() <= record.switchId()) {
-      return report(id, request.switchId());
+    if (record(key).phase() != Phase.UNKNOWN) {
+      return report(key);
     }
+    Predicate<SwitchKey> superseded =
+        other ->
+            other.database().equals(id)
+                && other.id() < key.id()
+                && !request.plan().earlier().contains(other.id());
     Attempt earlier = gates.attempt(id);
-    if (earlier != null) {
+    if (earlier != null && superseded.test(earlier.key())) {
       earlier.object();
       return earlier
           .over()
           .thenCompose(_ -> term.settled())
           .thenCompose(_ -> beginPrepared(request));
     }
-    if (record.active()) {
-      term.propose(new ShardCommand.Cancel(id, record.switchId(), term.epochMillis()));
+    for (SwitchRecord old : term.state().switchesOf(id).supersededBy(key.id(), request.plan())) {
+      term.propose(new ShardCommand.Cancel(id, old.switchId(), term.epochMillis()));
     }
-    forget(id);
-    return term.propose(
-            new ShardCommand.Begin(id, request.switchId(), request.plan(), term.epochMillis()))
+    forget(superseded);
+    return term.propose(new ShardCommand.Begin(id, key.id(), request.plan(), term.epochMillis()))
         .thenCompose(_ -> {
-          if (term.state().switchOf(id).switchId() < request.switchId()) {
-            String failure =
-                "shard %d has schema version %d, not %d"
-                    .formatted(
-                        term.shard().shard(),
-                        term.database(id).schema().version(),
-                        request.plan().fromVersion());
-            return CompletableFuture.completedFuture(Progress.of(Phase.FAILED, failure));
+          if (record(key).phase() == Phase.UNKNOWN) {
+            return CompletableFuture.completedFuture(Progress.of(Phase.FAILED, whyNot(request)));
           }
-          Attempt late = gates.attempt(id);
-          if (late != null && late.switchId() < request.switchId()) {
-            late.end();
-          }
+          gates.forget(superseded);
           Failpoints.reach("switch.begun");
-          return progress(id, request.switchId());
+          return progress(key);
         });
   }
 
+  private String whyNot(SwitchRequests.Begin request) {
+    int shard = term.shard().shard();
+    long version = term.database(request.database()).schema().version();
+    return version == request.plan().fromVersion()
+        ? "shard %d has another change of the same tables under way".formatted(shard)
+        : "shard %d has schema version %d, not %d"
+            .formatted(shard, version, request.plan().fromVersion());
+  }
+
+  public CompletableFuture<Progress> pause(SwitchRequests.Pause request) {
+    term.database(request.database());
+    return term.propose(
+            new ShardCommand.Pause(request.database(), request.switchId(), request.paused()))
+        .thenCompose(_ -> progress(new SwitchKey(request.database(), request.switchId())));
+  }
+
   public CompletableFuture<Progress> watch(SwitchRequests.Watch request) {
-    var watcher = new Watcher(request.database(), request.switchId(), new CompletableFuture<>());
+    var key = new SwitchKey(request.database(), request.switchId());
+    var watcher = new Watcher(key, new CompletableFuture<>());
     if (request.waitMillis() <= 0 || !underWay(watcher)) {
-      return report(request.database(), request.switchId());
+      return report(key);
     }
     watchers.add(watcher);
     Loop.Timer timer =
@@ -144,12 +157,12 @@ public final class Switches {
         .thenCompose(_ -> {
           timer.cancel();
           watchers.remove(watcher);
-          return report(request.database(), request.switchId());
+          return report(key);
         });
   }
 
   public CompletableFuture<Progress> arm(SwitchRequests.Arm request) {
-    SwitchPlan plan = term.state().switchOf(request.database()).plan();
+    SwitchPlan plan = term.state().switchOf(request.database(), request.switchId()).plan();
     return plan == null
         ? armPrepared(request)
         : prepare(plan).thenCompose(_ -> armPrepared(request));
@@ -169,9 +182,10 @@ public final class Switches {
     if (other != null && !other.is(request.switchId(), request.attempt())) {
       return armAfter(other, request);
     }
-    SwitchRecord record = term.state().switchOf(id);
+    var key = new SwitchKey(id, request.switchId());
+    SwitchRecord record = record(key);
     if (other != null
-        || phase(id, request.switchId()) != Phase.READY
+        || phase(key) != Phase.READY
         || request.attempt() <= record.attempt()) {
       return vote(request);
     }
@@ -179,7 +193,7 @@ public final class Switches {
     arming.put(id, done);
     return gates
         .start(id, record, request.attempt())
-        .arm(readiness.progress(id, Phase.READY, null, 0).rowsTotal(), () -> readiness.misfits(id))
+        .arm(readiness.progress(key, Phase.READY, null, 0).rowsTotal(), () -> readiness.misfits(key))
         .whenComplete((_, _) -> {
           arming.remove(id);
           term.later(() -> done.complete(null));
@@ -200,8 +214,8 @@ public final class Switches {
           Failpoints.reach("switch.decided");
           Outcome outcome =
               term.state()
-                  .switchOf(request.database())
-                  .outcome(request.switchId(), request.attempt());
+                  .switchOf(request.database(), request.switchId())
+                  .outcome(request.attempt());
           Attempt attempt = gates.attempt(request.database());
           if (outcome == Outcome.ABORT
               && attempt != null
@@ -214,6 +228,7 @@ public final class Switches {
 
   public CompletableFuture<Progress> finish(SwitchRequests.Finish request) {
     DatabaseId id = request.database();
+    var key = new SwitchKey(id, request.switchId());
     Attempt attempt = gates.attempt(id);
     CompletableFuture<?> finished = CompletableFuture.completedFuture(null);
     if (attempt != null && attempt.is(request.switchId(), request.attempt())) {
@@ -223,40 +238,39 @@ public final class Switches {
       finished =
           term.propose(
               new ShardCommand.Disarm(
-                  id, request.switchId(), request.attempt(), gates.longestBlockMicros(id)));
+                  id, request.switchId(), request.attempt(), gates.longestBlockMicros(key)));
     }
     return finished
         .thenCompose(_ -> term.settled())
         .thenCompose(_ -> riders.settle())
-        .thenCompose(_ -> report(id, request.switchId()));
+        .thenCompose(_ -> report(key));
   }
 
   public CompletableFuture<Progress> cancel(SwitchRequests.Cancel request) {
     DatabaseId id = request.database();
+    var key = new SwitchKey(id, request.switchId());
     Failpoints.reach("switch.cancelling");
     return term.propose(new ShardCommand.Cancel(id, request.switchId(), term.epochMillis()))
         .thenCompose(_ -> {
-          SwitchRecord record = term.state().switchOf(id);
+          SwitchRecord record = record(key);
           if (term.shard().role().database(id) == null) {
             return CompletableFuture.completedFuture(Progress.of(Phase.CANCELLED, null));
           }
-          if (record.active() && record.switchId() == request.switchId()) {
+          if (record.active()) {
             return finish(
                 new SwitchRequests.Finish(
                     id, record.switchId(), record.decision().committed(), Outcome.COMMIT));
           }
           Attempt attempt = gates.attempt(id);
           if (attempt != null
-              && attempt.switchId() == request.switchId()
+              && attempt.key().equals(key)
               && record.phase() == Phase.CANCELLED) {
             attempt.end();
           }
-          if (!record.active()) {
-            readiness.forget(id);
-          }
+          readiness.forget(key::equals);
           Failpoints.reach("switch.cancelled");
           changed();
-          return riders.settle().thenCompose(_ -> progress(id, request.switchId()));
+          return riders.settle().thenCompose(_ -> progress(key));
         });
   }
 
@@ -306,16 +320,19 @@ public final class Switches {
     lookNanos = Math.min(term.nanos() - start, LONGEST_LOOK.toNanos());
   }
 
-  /** Frees what is held in memory for a database's switch. */
+  /** Frees what is held in memory for a database's switches. */
   public void forget(DatabaseId id) {
-    gates.forget(id);
-    readiness.forget(id);
+    forget(key -> key.database().equals(id));
+  }
+
+  private void forget(Predicate<SwitchKey> gone) {
+    gates.forget(gone);
+    readiness.forget(gone);
   }
 
   /** An earlier attempt must have ended before the next is tried, and a later one refuses this. */
   private CompletableFuture<Progress> armAfter(Attempt other, SwitchRequests.Arm request) {
-    if (other.switchId() != request.switchId()
-        || term.state().switchOf(request.database()).attempt() > request.attempt()) {
+    if (other.key().id() != request.switchId() || record(other.key()).attempt() > request.attempt()) {
       return vote(request);
     }
     other.object();
@@ -324,41 +341,37 @@ public final class Switches {
 
   /** Says ARMED only of the attempt that was asked for. */
   private CompletableFuture<Progress> vote(SwitchRequests.Arm request) {
-    DatabaseId id = request.database();
+    var key = new SwitchKey(request.database(), request.switchId());
     return term.confirm()
         .thenCompose(_ -> {
-          SwitchRecord record = term.state().switchOf(id);
-          if (phase(id, request.switchId()) == Phase.ARMED
-              && record.attempt() != request.attempt()) {
+          if (phase(key) == Phase.ARMED && record(key).attempt() != request.attempt()) {
             return CompletableFuture.completedFuture(
-                readiness.progress(id, Phase.READY, null, longestBlockMicros(id)));
+                readiness.progress(key, Phase.READY, null, longestBlockMicros(key)));
           }
-          return progress(id, request.switchId());
+          return progress(key);
         });
   }
 
   private boolean underWay(Watcher watcher) {
     Phase phase =
-        term.shard().role().database(watcher.database()) == null
+        term.shard().role().database(watcher.key().database()) == null
             ? Phase.CANCELLED
-            : phase(watcher.database(), watcher.switchId());
+            : phase(watcher.key());
     return phase == Phase.BUILDING || phase == Phase.VERIFYING;
   }
 
-  private Phase phase(DatabaseId id, long switchId) {
-    term.database(id);
-    SwitchRecord record = term.state().switchOf(id);
-    if (record.history().switchId() == switchId) {
-      return Phase.SWAPPED;
+  private SwitchRecord record(SwitchKey key) {
+    return term.state().switchOf(key.database(), key.id());
+  }
+
+  private Phase phase(SwitchKey key) {
+    term.database(key.database());
+    Phase logged = record(key).phase();
+    if (logged != Phase.BUILDING) {
+      return logged;
     }
-    if (record.switchId() != switchId) {
-      return record.switchId() < switchId ? Phase.UNKNOWN : Phase.CANCELLED;
-    }
-    if (record.phase() != Phase.BUILDING) {
-      return record.phase();
-    }
-    Phase built = readiness.phase(id);
-    return built == Phase.READY && obstacleToArming(id) != null ? Phase.VERIFYING : built;
+    Phase built = readiness.phase(key);
+    return built == Phase.READY && obstacleToArming(key.database()) != null ? Phase.VERIFYING : built;
   }
 
   private @Nullable String obstacleToArming(DatabaseId id) {
@@ -370,31 +383,30 @@ public final class Switches {
     return handovers > 0 ? "a change of leader to end" : null;
   }
 
-  private CompletableFuture<Progress> report(DatabaseId id, long switchId) {
-    return term.confirm().thenCompose(_ -> progress(id, switchId));
+  private CompletableFuture<Progress> report(SwitchKey key) {
+    return term.confirm().thenCompose(_ -> progress(key));
   }
 
-  private CompletableFuture<Progress> progress(DatabaseId id, long switchId) {
-    Phase phase = phase(id, switchId);
-    SwitchRecord record = term.state().switchOf(id);
-    if (!record.active() || record.switchId() != switchId) {
-      long rows = record.switchId() == switchId ? record.rows() : 0;
-      long position = phase == Phase.SWAPPED ? record.history().position() : 0;
-      long block = record.switchId() == switchId ? longestBlockMicros(id) : 0;
+  private CompletableFuture<Progress> progress(SwitchKey key) {
+    Phase phase = phase(key);
+    SwitchRecord record = record(key);
+    long block = longestBlockMicros(key);
+    if (!record.active()) {
+      long rows = record.rows();
       return CompletableFuture.completedFuture(
-          new Progress(phase, rows, rows, 0, Misfit.Listing.NONE, position, block, null, null));
+          new Progress(phase, rows, rows, 0, Misfit.Listing.NONE, record.position(), block, null, null));
     }
     String obstacle =
-        phase == Phase.VERIFYING && readiness.phase(id) == Phase.READY
-            ? obstacleToArming(id)
+        phase == Phase.VERIFYING && readiness.phase(key) == Phase.READY
+            ? obstacleToArming(key.database())
             : null;
-    Progress built = readiness.progress(id, phase, obstacle, longestBlockMicros(id));
+    Progress built = readiness.progress(key, phase, obstacle, block);
     return phase == Phase.READY
-        ? readiness.misfits(id).thenApply(built::with)
+        ? readiness.misfits(key).thenApply(built::with)
         : CompletableFuture.completedFuture(built);
   }
 
-  private long longestBlockMicros(DatabaseId id) {
-    return Math.max(term.state().switchOf(id).longestBlockMicros(), gates.longestBlockMicros(id));
+  private long longestBlockMicros(SwitchKey key) {
+    return Math.max(record(key).longestBlockMicros(), gates.longestBlockMicros(key));
   }
 }

@@ -61,7 +61,7 @@ public final class CrossedSwaps {
   /** Fails if a transaction that first used the database at a version may not write the table. */
   public void requireSameMeaning(DatabaseId database, Table table, long firstVersion) {
     if (firstVersion
-        < term.state().switchOf(database).history().rewrittenAt().getOrDefault(table.id(), 0L)) {
+        < term.state().switchesOf(database).history().rewrittenAt().getOrDefault(table.id(), 0L)) {
       throw Transactions.overtaken(
           "The values of table \""
               + table.name()
@@ -123,7 +123,7 @@ public final class CrossedSwaps {
   }
 
   private Recent catchUp(DatabaseId database) {
-    SwitchPlan last = term.state().switchOf(database).history().plan();
+    SwitchPlan last = term.state().switchesOf(database).history().plan();
     if (last == null) {
       return new Recent(term.database(database).schema().version());
     }

@@ -402,7 +402,7 @@ public final class Transactions {
     if (statement != null && statement.schemaVersion() < schema.version()) {
       statement.stop(new Reply.Stale(schema));
     }
-    SwitchPlan swap = term.state().switchOf(transaction.database()).history().plan();
+    SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
     if (swap != null && swap.resets() && transaction.holdsLocks()) {
       doom(transaction, overtakenByReset());
     } else if (transaction.translating() != null) {
@@ -433,7 +433,7 @@ public final class Transactions {
         stager.undoAfter(transaction, saved.step());
       }
       Schema schema = term.database(saved.database()).schema();
-      SwitchPlan swap = term.state().switchOf(saved.database()).history().plan();
+      SwitchPlan swap = term.state().switchesOf(saved.database()).history().plan();
       if (swap != null
           && swap.fromVersion() == saved.schemaVersion()
           && schema.version() == saved.schemaVersion() + 1) {

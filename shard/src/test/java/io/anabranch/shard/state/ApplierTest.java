@@ -1,5 +1,8 @@
 package io.anabranch.shard.state;
 
+import java.util.stream.LongStream;
+import io.anabranch.model.change.TableChange;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -77,7 +80,7 @@ class ApplierTest {
           apply(
               new ShardCommand.Decide(
                   DATABASE, id, attempt, random.nextBoolean() ? Outcome.COMMIT : Outcome.ABORT));
-          Outcome outcome = state.switchOf(DATABASE).outcome(id, attempt);
+          Outcome outcome = state.switchOf(DATABASE, id).outcome(attempt);
           assertThat(outcome).isEqualTo(told.computeIfAbsent(attempt, _ -> outcome));
         }
       }
@@ -87,7 +90,7 @@ class ApplierTest {
       }
       int commits = Collections.frequency(told.values(), Outcome.COMMIT);
       swaps += commits;
-      assertThat(state.switchOf(DATABASE).phase())
+      assertThat(state.switchOf(DATABASE, id).phase())
           .isEqualTo(commits == 0 ? Phase.CANCELLED : Phase.SWAPPED);
       assertThat(role.version).isEqualTo(swaps);
     }
@@ -99,7 +102,74 @@ class ApplierTest {
     apply(new ShardCommand.Cancel(DATABASE, 1, 0));
     apply(new ShardCommand.Begin(DATABASE, 1, new SwitchPlan(0, SchemaChange.NONE, null), 0));
 
-    assertThat(state.switchOf(DATABASE).active()).isFalse();
+    assertThat(state.switchOf(DATABASE, 1).active()).isFalse();
+  }
+
+  @Test
+  void overlappingSwitchesBeginInAnyOrderAndArmOneAtATime() {
+    beginBeside(3, SchemaChange.NONE, 1L, 2L);
+    apply(new ShardCommand.Cancel(DATABASE, 4, 0));
+    beginBeside(1, SchemaChange.NONE);
+    apply(new ShardCommand.Arm(DATABASE, 3, 10, 0));
+    apply(new ShardCommand.Arm(DATABASE, 1, 11, 0));
+    assertThat(phases(1, 2, 3, 4))
+        .containsExactly(Phase.BUILDING, Phase.UNKNOWN, Phase.ARMED, Phase.CANCELLED);
+
+    finish(3, 10, Outcome.COMMIT);
+    beginBeside(2, SchemaChange.NONE, 1L);
+    apply(new ShardCommand.Arm(DATABASE, 1, 12, 0));
+    finish(1, 12, Outcome.COMMIT);
+    assertThat(phases(1, 2, 3)).containsExactly(Phase.SWAPPED, Phase.BUILDING, Phase.SWAPPED);
+    assertThat(state.switchOf(DATABASE, 3).outcome(10)).isEqualTo(Outcome.COMMIT);
+    assertThat(state.switchesOf(DATABASE).history().plan().fromVersion()).isOne();
+  }
+
+  @Test
+  void aLongSwitchKeepsNoRecordOfThoseThatEndBesideIt() {
+    beginBeside(1, SchemaChange.NONE);
+    for (long id = 2; id < 50; id++) {
+      beginBeside(id, SchemaChange.NONE, 1L);
+      apply(new ShardCommand.Arm(DATABASE, id, id, 0));
+      finish(id, id, Outcome.COMMIT);
+    }
+    beginBeside(7, SchemaChange.NONE, 1L);
+
+    assertThat(reloaded().switchesOf(DATABASE).records()).hasSize(3);
+    assertThat(phases(1, 7)).containsExactly(Phase.BUILDING, Phase.CANCELLED);
+  }
+
+  @Test
+  void twoSwitchesOfOneTableAreNeverPending() {
+    var drop = new SchemaChange(List.of(new TableChange.Dropped(role.schema().tables().getFirst())));
+    beginBeside(1, drop);
+    beginBeside(2, drop, 1L);
+
+    assertThat(phases(1, 2)).containsExactly(Phase.BUILDING, Phase.UNKNOWN);
+  }
+
+  @Test
+  void aSwitchIsNeverBothPausedAndArmed() {
+    beginBeside(1, SchemaChange.NONE);
+    apply(new ShardCommand.Pause(DATABASE, 1, true));
+    apply(new ShardCommand.Arm(DATABASE, 1, 1, 0));
+    finish(1, 1, Outcome.ABORT);
+    assertThat(phases(1)).containsExactly(Phase.PAUSED);
+
+    apply(new ShardCommand.Pause(DATABASE, 1, false));
+    apply(new ShardCommand.Arm(DATABASE, 1, 2, 0));
+    apply(new ShardCommand.Pause(DATABASE, 1, true));
+    assertThat(phases(1)).containsExactly(Phase.ARMED);
+  }
+
+  private void beginBeside(long id, SchemaChange change, Long... earlier) {
+    SwitchPlan plan =
+        new SwitchPlan(0, change, null).with(new SwitchPlan.Overlap(id, Set.of(earlier)));
+    apply(new ShardCommand.Begin(DATABASE, id, plan, 0));
+  }
+
+  private List<Phase> phases(long... ids) {
+    ShardState stored = reloaded();
+    return LongStream.of(ids).mapToObj(id -> stored.switchOf(DATABASE, id).phase()).toList();
   }
 
   @Test

@@ -96,7 +96,7 @@ public final class CountingRole implements ShardRole, Database {
   }
 
   @Override
-  public Set<TreeId> switchTrees() {
+  public Set<TreeId> switchTrees(SwitchPlan plan) {
     return Set.of();
   }
 
@@ -121,7 +121,7 @@ public final class CountingRole implements ShardRole, Database {
   }
 
   @Override
-  public Misfit.Listing switchMisfits(StoreReader store, int limit) {
+  public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
     return Misfit.Listing.NONE;
   }
 
@@ -155,7 +155,7 @@ public final class CountingRole implements ShardRole, Database {
   public void beginSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {}
 
   @Override
-  public void cancelSwitch(Batch batch, DatabaseId id, long epochMillis) {}
+  public void cancelSwitch(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {}
 
   @Override
   public void apply(Batch batch, Bytes command) {}

@@ -49,6 +49,10 @@ public final class Builder {
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
   private final Map<TreeId, BuildProgress> failures = new HashMap<>();
   private final SequencedSet<Long> queued = new LinkedHashSet<>();
+  /** The builds that a pause has stopped, and how far each had come. */
+  private final Map<Long, BuildProgress> suspended = new HashMap<>();
+
+  private Set<TreeId> paused = Set.of();
   private int smallJobs;
   private boolean announcementDue;
   private volatile Runnable listener = () -> {};
@@ -88,6 +92,16 @@ public final class Builder {
     return priority;
   }
 
+  /** Stops the builds that make only these trees, and starts any other that was stopped. */
+  public void pause(Set<TreeId> trees) {
+    if (stopped || trees.equals(paused)) {
+      return;
+    }
+    paused = Set.copyOf(trees);
+    ledger.shape().builds().forEach(this::reconcile);
+    startQueued();
+  }
+
   /** Returns the names of the folders that a job, or a restart, may still need. */
   public Set<String> neededFolders() {
     return Stream.concat(jobs.keySet().stream(), ledger.shape().builds().stream().map(Build::id))
@@ -102,23 +116,39 @@ public final class Builder {
     }
     for (long id : ledger.takeChangedBuilds()) {
       Build build = ledger.shape().build(id);
+      if (build != null) {
+        reconcile(build);
+        continue;
+      }
+      queued.remove(id);
+      suspended.remove(id);
       Job job = jobs.get(id);
-      if (build == null) {
-        queued.remove(id);
-        if (job != null) {
-          job.cancel();
-        }
-      } else if (job == null) {
-        build.members().forEach(member -> failures.remove(member.id()));
-        if (Job.isSmall(build, workers)) {
-          queued.add(id);
-        } else {
-          start(build);
-        }
+      if (job != null) {
+        job.cancel();
       }
     }
     startQueued();
     failures.keySet().removeIf(id -> ledger.shape().tree(id) == null);
+  }
+
+  /** A job that is still stopping is left alone, and is looked at again when it has ended. */
+  private void reconcile(Build build) {
+    Job job = jobs.get(build.id());
+    if (build.members().stream().allMatch(member -> paused.contains(member.id()))) {
+      queued.remove(build.id());
+      if (job != null) {
+        suspended.putIfAbsent(build.id(), job.progress());
+        job.cancel();
+      }
+    } else if (job == null) {
+      suspended.remove(build.id());
+      build.members().forEach(member -> failures.remove(member.id()));
+      if (Job.isSmall(build, workers)) {
+        queued.add(build.id());
+      } else {
+        start(build);
+      }
+    }
   }
 
   private void startQueued() {
@@ -152,7 +182,7 @@ public final class Builder {
             ledger,
             loop,
             buildFolder,
-            new TaskRunner(rocks, workers, () -> priority),
+            new TaskRunner(rocks, workers.forRows(build.input().tally().count()), () -> priority),
             meter,
             build);
     jobs.put(build.id(), job);
@@ -170,7 +200,7 @@ public final class Builder {
       if (ledger.shape().build(job.build().id()) != null) {
         if (failure == null) {
           complete(job, built);
-        } else {
+        } else if (!suspended.containsKey(job.build().id())) {
           fail(job, Futures.cause(failure));
         }
       }
@@ -178,8 +208,14 @@ public final class Builder {
       jobs.remove(job.build().id());
       if (Job.isSmall(job.build(), workers)) {
         smallJobs--;
-        startQueued();
       }
+      Build unfinished = ledger.shape().build(job.build().id());
+      if (unfinished == null) {
+        suspended.remove(job.build().id());
+      } else if (suspended.containsKey(unfinished.id())) {
+        reconcile(unfinished);
+      }
+      startQueued();
       announce();
       onEnd.run();
     }
@@ -247,6 +283,10 @@ public final class Builder {
       return failed;
     }
     Build build = ledger.shape().buildOf(id);
+    BuildProgress atPause = build == null ? null : suspended.get(build.id());
+    if (atPause != null) {
+      return atPause;
+    }
     Job job = build == null ? null : jobs.get(build.id());
     if (job != null) {
       return job.progress();

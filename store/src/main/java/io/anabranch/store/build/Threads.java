@@ -1,5 +1,7 @@
 package io.anabranch.store.build;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.anabranch.base.budget.Priority;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -36,26 +38,52 @@ public final class Threads implements Workers.Builders, AutoCloseable {
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
   private final TaskQueue waiting = new TaskQueue();
   private final ThreadPoolExecutor builders;
+  private final ThreadPoolExecutor spare = pool(1, lowered(named("builder-short-")));
+  private final AtomicInteger longTasks = new AtomicInteger();
   private final ThreadPoolExecutor relay = pool(1, named("builder-relay-"));
   private final ExecutorService chores = Executors.newCachedThreadPool(named("store-chore-"));
 
   public Threads(int builderCount) {
-    ThreadFactory threads = named("builder-");
-    builders =
-        pool(
-            builderCount,
-            task ->
-                threads.newThread(() -> {
-                  lowerPriority();
-                  task.run();
-                }));
+    builders = pool(builderCount, lowered(named("builder-")));
     relay.prestartCoreThread();
+  }
+
+  private static ThreadFactory lowered(ThreadFactory threads) {
+    return task ->
+        threads.newThread(() -> {
+          lowerPriority();
+          task.run();
+        });
   }
 
   @Override
   public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, work -> enqueue(priority, work))
-        .whenCompleteAsync((_, _) -> {}, relay);
+    longTasks.incrementAndGet();
+    return run(task, work -> enqueue(priority, work))
+        .whenComplete((_, _) -> longTasks.decrementAndGet());
+  }
+
+  /**
+   * A task of a long build can keep its thread for many seconds while the budget is tight. So beside
+   * one, short builds have a thread of their own, which pays the same budget.
+   */
+  @Override
+  public Workers.Builders forShortBuilds() {
+    return new Workers.Builders() {
+      @Override
+      public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
+        return run(task, longTasks.get() > 0 ? spare : work -> enqueue(priority, work));
+      }
+
+      @Override
+      public long processorNanos() {
+        return Threads.this.processorNanos();
+      }
+    };
+  }
+
+  private <T> CompletableFuture<T> run(Supplier<T> task, Executor executor) {
+    return CompletableFuture.supplyAsync(task, executor).whenCompleteAsync((_, _) -> {}, relay);
   }
 
   /** The pool gets one turn for each task, and a turn takes whichever task is then the first. */
@@ -105,6 +133,6 @@ public final class Threads implements Workers.Builders, AutoCloseable {
 
   @Override
   public void close() {
-    List.of(builders, relay, chores).forEach(ExecutorService::shutdown);
+    List.of(builders, spare, relay, chores).forEach(ExecutorService::shutdown);
   }
 }

@@ -28,6 +28,17 @@ public record Workers(
     long smallRows,
     long leastRangeBytes,
     ToLongFunction<Path> freeBytes) {
+  /** A build of so many rows takes about a second of one processor. */
+  private static final long MOST_ROWS_OF_A_SHORT_BUILD = 1_000_000;
+
+  /** Returns the workers for a build that reads so many rows. */
+  Workers forRows(long rows) {
+    return rows > MOST_ROWS_OF_A_SHORT_BUILD
+        ? this
+        : new Workers(
+            scheduler, builders.forShortBuilds(), chores, threads, sortBytes, smallRows, leastRangeBytes, freeBytes);
+  }
+
   /** Somewhere to run work that blocks. */
   public interface Pool {
     <T> CompletableFuture<T> submit(Supplier<T> task);
@@ -36,6 +47,11 @@ public record Workers(
   /** Somewhere to run a build's tasks. */
   public interface Builders {
     <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task);
+
+    /** Returns where the tasks of a short build run, so that they wait for none of a long one. */
+    default Builders forShortBuilds() {
+      return this;
+    }
 
     /** Returns the processor time of the calling task's thread. */
     long processorNanos();

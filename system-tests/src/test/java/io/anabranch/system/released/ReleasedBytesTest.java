@@ -27,7 +27,7 @@ import org.junit.jupiter.api.TestFactory;
  */
 class ReleasedBytesTest {
   /** Today's name of each sampled type whose name has changed, both without their packages. */
-  private static final Map<String, String> RENAMED = Map.of();
+  private static final Map<String, String> RENAMED = Map.of("SwitchRecord", "SoleSwitch");
 
   @TestFactory
   Stream<DynamicTest> readsAndWritesTheReleasedBytes() throws IOException {
