@@ -41,6 +41,8 @@ class ClusterSimulationTest {
         "paused branch",
         "merge after an aborted swap",
         "cancelled merge",
+        "paused merge",
+        "merge held past another",
         "slow build",
         "swap without a replica",
         "handover of production",
@@ -74,7 +76,12 @@ class ClusterSimulationTest {
             developer.createTables();
             application.start();
             director.launch("faults", () -> faults.run(director, FAULTS_LAST));
+            var colleague = new Colleague(world, client, director);
+            if (world.chance(0.4)) {
+              colleague.start();
+            }
             developer.work();
+            colleague.stop();
             faults.stop();
             application.stop();
             developer.audit();
