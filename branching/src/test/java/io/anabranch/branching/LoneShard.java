@@ -1,10 +1,10 @@
 package io.anabranch.branching;
 
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;

@@ -1,10 +1,10 @@
 package io.anabranch.branching;
 
-import io.anabranch.branching.mirror.MirrorData;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
+import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;

@@ -1,10 +1,10 @@
 package io.anabranch.catalog;
 
-import io.anabranch.model.change.Footprint;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.model.change.Footprint;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.Type;
 import io.anabranch.net.Done;
@@ -84,7 +84,8 @@ final class FakeShards {
 
   synchronized long pausedShards() {
     return shards.stream()
-        .filter(shard -> shard.switches.values().stream().anyMatch(change -> change.phase == Phase.PAUSED))
+        .filter(shard ->
+            shard.switches.values().stream().anyMatch(change -> change.phase == Phase.PAUSED))
         .count();
   }
 
@@ -178,7 +179,8 @@ final class FakeShards {
                 && !hasMisfit
                 && armsToRefuse.getAndDecrement() <= 0) {
               require(
-                  production != null || shards.stream().allMatch(shard -> shard.isArmedOnlyFor(arm)),
+                  production != null
+                      || shards.stream().allMatch(shard -> shard.isArmedOnlyFor(arm)),
                   "two swaps at once");
               change.phase = Phase.ARMED;
               change.armedAttempt = arm.attempt();
@@ -236,7 +238,8 @@ final class FakeShards {
 
     private boolean isArmedOnlyFor(SwitchRequests.Arm arm) {
       return switches.entrySet().stream()
-          .noneMatch(other -> other.getKey() != arm.switchId() && other.getValue().phase == Phase.ARMED);
+          .noneMatch(
+              other -> other.getKey() != arm.switchId() && other.getValue().phase == Phase.ARMED);
     }
 
     private Progress finish(SwitchRequests.Finish finish) {

@@ -34,6 +34,7 @@ public record SwitchPlan(
    * @param earlier every switch with a lower id that had not ended when this one was planned
    */
   public record Overlap(long switchId, Set<Long> earlier) {}
+
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
     this(fromVersion, change, anchor, null, null, null, true, null);
   }
@@ -67,7 +68,9 @@ public record SwitchPlan(
         version, change, anchor, mustBeEmpty, discardsOwnRows, defersBuild, keepsIndexes, others);
   }
 
-  /** Returns what tells the switch from others in the change log, if it was planned to need that. */
+  /**
+   * Returns what tells the switch from others in the change log, if it was planned to need that.
+   */
   public @Nullable Long loggedId() {
     return overlap == null ? null : overlap.switchId();
   }

@@ -1,7 +1,5 @@
 package io.anabranch.shard;
 
-import io.anabranch.shard.state.SwitchRecord;
-import java.util.HashSet;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
@@ -26,6 +24,7 @@ import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.shard.state.Versions;
 import io.anabranch.shard.term.DiskWatch;
@@ -37,6 +36,7 @@ import io.anabranch.store.StoreException;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -188,7 +188,8 @@ final class Replica implements ShardHost, LocalShard {
         .forEach((id, switches) -> {
           for (SwitchRecord record : switches.active()) {
             if (record.phase() == SwitchRequests.Phase.PAUSED) {
-              trees.addAll(Objects.requireNonNull(role().database(id)).switchTrees(record.activePlan()));
+              trees.addAll(
+                  Objects.requireNonNull(role().database(id)).switchTrees(record.activePlan()));
             }
           }
         });

@@ -1,16 +1,15 @@
 package io.anabranch.shard;
 
-import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.net.NodeKind;
 import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.leader.Leader;
+import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;
 import io.anabranch.shard.state.Trees;

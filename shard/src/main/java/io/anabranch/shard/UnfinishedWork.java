@@ -1,21 +1,19 @@
 package io.anabranch.shard;
 
-import io.anabranch.shard.switching.SwitchKey;
-import io.anabranch.protocol.SwitchRequests.Phase;
-import io.anabranch.shard.state.SwitchRecord;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.state.Trees;
+import io.anabranch.shard.switching.SwitchKey;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

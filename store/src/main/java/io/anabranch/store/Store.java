@@ -45,8 +45,8 @@ public interface Store extends StoreReader, AutoCloseable {
   void prioritizeBuilds(Priority priority);
 
   /**
-   * Stops the builds of these trees, and lets all others go on. A build keeps the ranges that it has
-   * finished, as it does across a restart. None is paused when the store opens.
+   * Stops the builds of these trees, and lets all others go on. A build keeps the ranges that it
+   * has finished, as it does across a restart. None is paused when the store opens.
    */
   void pauseBuilds(Set<TreeId> trees);
 

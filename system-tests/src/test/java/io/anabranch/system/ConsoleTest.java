@@ -1,11 +1,11 @@
 package io.anabranch.system;
 
-import java.util.List;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;

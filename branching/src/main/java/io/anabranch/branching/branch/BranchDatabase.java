@@ -1,12 +1,12 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;

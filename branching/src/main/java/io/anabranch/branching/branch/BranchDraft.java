@@ -185,7 +185,8 @@ public final class BranchDraft {
   }
 
   /** Follows production's swap, which comes just after the given position. */
-  public void follow(ProductionTables old, ProductionTables.Shadow swapped, LogTail before, Tables mirror) {
+  public void follow(
+      ProductionTables old, ProductionTables.Shadow swapped, LogTail before, Tables mirror) {
     SchemaChange change = swapped.change();
     Base base = fed;
     if (base == null) {
@@ -194,7 +195,8 @@ public final class BranchDraft {
     Optional<Base> next =
         bench
             .planLive(mirror, anchor, overlay.rows().schema(), untouched(base, change))
-            .flatMap(planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
+            .flatMap(
+                planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
       fed = next.get();
     } else {

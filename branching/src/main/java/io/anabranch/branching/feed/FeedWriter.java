@@ -1,7 +1,5 @@
 package io.anabranch.branching.feed;
 
-import java.util.Set;
-import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.branching.branch.Branch;
@@ -12,6 +10,7 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.seed.SeedWatch;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.CallException;
@@ -20,6 +19,7 @@ import io.anabranch.shard.state.Trees;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -169,7 +169,10 @@ final class FeedWriter {
     if (shadowsBuilt == null || shadowsBuilt.isCompletedExceptionally()) {
       ProductionTables tables = host.data().tables();
       shadowsBuilt =
-          host.shard().awaitTrees(tables.findPending(swapped.switchId()).map(tables::treesOf).orElse(Set.of()), BuildQuorum.SERVING_REPLICA);
+          host.shard()
+              .awaitTrees(
+                  tables.findPending(swapped.switchId()).map(tables::treesOf).orElse(Set.of()),
+                  BuildQuorum.SERVING_REPLICA);
     }
     boolean built = shadowsBuilt.state() == Future.State.SUCCESS;
     if (built) {

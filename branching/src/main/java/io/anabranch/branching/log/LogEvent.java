@@ -1,10 +1,10 @@
 package io.anabranch.branching.log;
 
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one position of a shard's change log records. */
 public sealed interface LogEvent {

@@ -11,7 +11,6 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;

@@ -1,23 +1,23 @@
 package io.anabranch.branching.placement;
 
-import java.util.stream.Stream;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.Schema;
-import java.util.Optional;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.ArrayList;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.TableId;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ public record ProductionTables(
     long lastCutId,
     @Nullable Integer largeCommits,
     @Nullable List<Shadow> later) {
-  public static final ProductionTables NONE = new ProductionTables(Tables.NONE, null, 0, null, null);
+  public static final ProductionTables NONE =
+      new ProductionTables(Tables.NONE, null, 0, null, null);
 
   /**
    * A change that is being built.

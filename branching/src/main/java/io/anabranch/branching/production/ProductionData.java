@@ -14,11 +14,8 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
-import io.anabranch.store.TreeId;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +37,8 @@ final class ProductionData {
 
     static Step begin(SwitchPlan plan) {
       return new Step(
-          new LogEvent.BuildStarted(plan.change(), plan.loggedId()), Boolean.TRUE.equals(plan.keepsIndexes()));
+          new LogEvent.BuildStarted(plan.change(), plan.loggedId()),
+          Boolean.TRUE.equals(plan.keepsIndexes()));
     }
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {

@@ -1,7 +1,5 @@
 package io.anabranch.branching.production;
 
-import java.util.Objects;
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.read.PlacedReader;
@@ -15,6 +13,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
@@ -23,6 +22,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /** Production on one shard, as transactions see it. */

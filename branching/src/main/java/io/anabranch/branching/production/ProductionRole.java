@@ -1,9 +1,9 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.model.row.RowChange;

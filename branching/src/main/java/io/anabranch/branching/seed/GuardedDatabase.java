@@ -1,6 +1,5 @@
 package io.anabranch.branching.seed;
 
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.branching.branch.Base;
 import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.Branch;
@@ -10,6 +9,7 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;

@@ -1,18 +1,18 @@
 package io.anabranch.catalog.drive;
 
-import java.util.Optional;
 import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.Turnstile;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * Keeps production's swaps apart, and cuts out of them. An attempt is logged as open before any shard arms, and
- * closed after the last has finished, so the rule holds across a change of leader too.
+ * Keeps production's swaps apart, and cuts out of them. An attempt is logged as open before any
+ * shard arms, and closed after the last has finished, so the rule holds across a change of leader
+ * too.
  */
 final class CutGuard {
   private static final Duration RECHECK = Duration.ofSeconds(1);
@@ -27,8 +27,8 @@ final class CutGuard {
   }
 
   /**
-   * Makes one of production's attempts in its turn. It gives nothing while an attempt stays open that
-   * lost its driver or a shard, since only that one's own task can end it.
+   * Makes one of production's attempts in its turn. It gives nothing while an attempt stays open
+   * that lost its driver or a shard, since only that one's own task can end it.
    */
   <T> Optional<T> inTurn(Supplier<Optional<T>> attempt) {
     return swaps.hold(() ->

@@ -8,17 +8,17 @@ import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
-import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a worker to the first task of each branch and to every task of production, and drops branches that have expired. */
+/**
+ * Gives a worker to the first task of each branch and to every task of production, and drops
+ * branches that have expired.
+ */
 public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);

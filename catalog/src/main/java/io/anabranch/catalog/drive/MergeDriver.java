@@ -1,12 +1,12 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.catalog.state.Failure;
-import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Runs a merge once its tables are free. It asks nothing of the branch cluster, which may be down. */
+/**
+ * Runs a merge once its tables are free. It asks nothing of the branch cluster, which may be down.
+ */
 final class MergeDriver implements SwitchDriver.Owner {
   /** How often the shadows of a ready or blocked merge are looked at. */
   private static final Duration PARKED_CHECK = Duration.ofSeconds(1);
@@ -72,7 +74,8 @@ final class MergeDriver implements SwitchDriver.Owner {
         complete(draft, diff, SwitchReport.NONE);
       } else {
         long id = draft.nextNumber();
-        SwitchPlan planned = new ProductionQueue(now).beside(id, new SwitchPlan(version, change, null));
+        SwitchPlan planned =
+            new ProductionQueue(now).beside(id, new SwitchPlan(version, change, null));
         draft.put(task, new Switch(id, DatabaseId.PRODUCTION, planned, List.of()));
       }
     });
@@ -148,7 +151,8 @@ final class MergeDriver implements SwitchDriver.Owner {
         });
     if (stands && after.isParked()) {
       term.awaitUntil(
-          state -> state.merge(mergeId).state() != after.state() || state.isCancelled(task), PARKED_CHECK);
+          state -> state.merge(mergeId).state() != after.state() || state.isCancelled(task),
+          PARKED_CHECK);
     }
     return stands && after.state() == State.SWAPPING;
   }

@@ -1,11 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import io.anabranch.model.schema.Schema;
-import java.util.Optional;
-import io.anabranch.catalog.state.ProductionQueue;
 import com.google.common.base.Ascii;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -16,6 +10,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
@@ -23,6 +18,7 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -38,13 +34,14 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and runs the switches that fail on a misfit: DDL, rebase, reset, and a merged branch's
@@ -148,9 +145,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         throw new Stopped(
             Failure.refused("its edits cannot be brought to production's schema; create it anew"));
       }
-      plan(
-          merged.change(),
-          new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE));
+      plan(merged.change(), new SwitchPlan.Anchor(merged.productionVersion(), SchemaChange.NONE));
     });
   }
 
@@ -237,10 +232,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     long seed = leader.scheduler().random().nextLong();
     return term.decide(draft -> {
       Schema schema = draft.state().schema(database);
-      var editor =
-          new SchemaEditor(
-              schema,
-              new EditContext(draft::nextNumber, draft.now(), seed));
+      var editor = new SchemaEditor(schema, new EditContext(draft::nextNumber, draft.now(), seed));
       var notices = new ArrayList<SqlNotice>();
       for (int i = 0; i < parsed.size(); i++) {
         for (Parsed statement : parsed.get(i)) {
@@ -295,8 +287,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         leader.production().askAll(new SwitchRequests.Measure(database))) {
       for (SwitchRequests.TableSize size : sizes.tables()) {
         if (size.rows() > 0 && existing.containsKey(size.table())) {
-          throw new Stopped(
-              Refusals.notEmpty(Objects.requireNonNull(existing.get(size.table()))));
+          throw new Stopped(Refusals.notEmpty(Objects.requireNonNull(existing.get(size.table()))));
         }
       }
     }
@@ -338,7 +329,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
    */
   private void awaitRider() {
     if (term.state().switchOf(task).rider() == null) {
-      term.update(draft -> draft.put(task, draft.state().switchOf(task).with(Switch.Rider.AWAITED)));
+      term.update(
+          draft -> draft.put(task, draft.state().switchOf(task).with(Switch.Rider.AWAITED)));
     }
     Predicate<CatalogState> prepared =
         state -> state.switchOf(task).rider() == Switch.Rider.PREPARED;
@@ -354,7 +346,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     SwitchPlan.Anchor anchor = change.plan().anchor();
     long fromVersion =
-        anchor == null ? draft.state().production().current().version() : change.plan().fromVersion();
+        anchor == null
+            ? draft.state().production().current().version()
+            : change.plan().fromVersion();
     if (anchor == null) {
       draft.changeProduction(change.plan().change());
     } else if (task.command() instanceof Task.RunDdl) {

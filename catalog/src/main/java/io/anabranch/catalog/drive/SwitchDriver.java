@@ -1,15 +1,13 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.catalog.state.CatalogState;
-import java.util.Optional;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
-import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
@@ -26,12 +24,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Takes a task's logged {@link Switch} through build, arm, decide and swap. Merges, DDL and
- * rebases all go this way.
+ * Takes a task's logged {@link Switch} through build, arm, decide and swap. Merges, DDL and rebases
+ * all go this way.
  *
  * <p>It keeps nothing that matters in memory. After any fault it is run again from the top, and
  * first learns how the open attempt ended by proposing ABORT, which the decision record takes only
@@ -133,7 +132,8 @@ final class SwitchDriver {
         Failpoints.reach("catalog.switch.built");
         Optional<Outcome> outcome =
             database.equals(DatabaseId.PRODUCTION)
-                ? cuts.inTurn(() -> stillReady(owner) ? Optional.of(attempt(owner)) : Optional.empty())
+                ? cuts.inTurn(
+                    () -> stillReady(owner) ? Optional.of(attempt(owner)) : Optional.empty())
                 : Optional.of(attempt(owner));
         if (outcome.equals(Optional.of(Outcome.COMMIT))) {
           return;
@@ -179,8 +179,8 @@ final class SwitchDriver {
   }
 
   /**
-   * After each swap the shards count their built replicas again. That is waited for in this switch's
-   * turn, or a stream of other swaps could keep it from ever being ready.
+   * After each swap the shards count their built replicas again. That is waited for in this
+   * switch's turn, or a stream of other swaps could keep it from ever being ready.
    */
   private boolean stillReady(Owner owner) {
     CatalogState state = term.state();

@@ -9,7 +9,6 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
-import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
@@ -77,7 +76,9 @@ public final class DdlService {
     term.update(draft ->
         awaitingRider(draft.state(), id)
             .ifPresent(change ->
- draft.put(Objects.requireNonNull(draft.state().tasks().get(id)), change.with(Switch.Rider.PREPARED))));
+                draft.put(
+                    Objects.requireNonNull(draft.state().tasks().get(id)),
+                    change.with(Switch.Rider.PREPARED))));
     return Done.DONE;
   }
 

@@ -1,7 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.catalog.state.SwitchReport;
-import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
@@ -18,7 +16,7 @@ import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Review;
-import io.anabranch.catalog.state.Switch;
+import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
@@ -32,7 +30,9 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Opens, approves, applies, pauses and cancels merges. Repeating any of these has no second effect. */
+/**
+ * Opens, approves, applies, pauses and cancels merges. Repeating any of these has no second effect.
+ */
 final class MergeCommands {
   private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(10);
   private static final Duration PAUSE_PATIENCE = Duration.ofSeconds(3);
@@ -173,7 +173,8 @@ final class MergeCommands {
 
   private static boolean isFollowing(CatalogState state, Branch branch) {
     return state.queue(branch.id()).stream()
-        .anyMatch(task -> task.command() instanceof Task.Follow && state.findSwitch(task).isPresent());
+        .anyMatch(
+            task -> task.command() instanceof Task.Follow && state.findSwitch(task).isPresent());
   }
 
   void apply(Caller caller, String name, boolean postponeSwap) {
@@ -258,7 +259,8 @@ final class MergeCommands {
         throw Guards.refused("the merge of " + merge.branchName() + " is already swapping");
       }
     } else if (merge.isParked() || merge.standing().postponeSwap() != postponeSwap) {
-      draft.put(merge.moved(merge.isParked() ? workingState(draft, merge) : merge.state(), postponeSwap));
+      draft.put(
+          merge.moved(merge.isParked() ? workingState(draft, merge) : merge.state(), postponeSwap));
       draft.audit(caller.name(), action, merge.branchName(), postponeSwap ? "swap postponed" : "");
     }
   }

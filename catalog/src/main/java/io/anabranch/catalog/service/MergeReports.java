@@ -1,7 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
@@ -19,6 +17,7 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
@@ -29,7 +28,6 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.sql.print.SqlPrinter;
 import java.time.Duration;
 import java.time.Instant;

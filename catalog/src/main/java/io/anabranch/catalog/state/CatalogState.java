@@ -1,6 +1,5 @@
 package io.anabranch.catalog.state;
 
-import org.jspecify.annotations.Nullable;
 import io.anabranch.api.AuditLog;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the catalog knows, as an immutable value. Maps keep the order of first insertion.
@@ -74,7 +74,9 @@ public record CatalogState(
     return findSwitch(task).orElseThrow();
   }
 
-  /** Returns the switch whose attempt is open in a database. Its shards may have swapped already. */
+  /**
+   * Returns the switch whose attempt is open in a database. Its shards may have swapped already.
+   */
   public Optional<Switch> attempting(DatabaseId database) {
     return switches().values().stream()
         .filter(change -> change.database().equals(database) && change.openAttempt() != 0)

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package io.anabranch.catalog.state;
 
-import org.jspecify.annotations.Nullable;
 import io.anabranch.api.AuditLog;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One change to the catalog. The leader decides; replicas only replay these. */
 public sealed interface Edit {

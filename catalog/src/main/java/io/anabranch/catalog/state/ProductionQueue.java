@@ -11,9 +11,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Says which of production's tasks may go on side by side. From its switch's plan to its end, a task
- * holds the tables and names that it touches, and no others. Merges that want the same ones get them
- * in the order in which they were applied.
+ * Says which of production's tasks may go on side by side. From its switch's plan to its end, a
+ * task holds the tables and names that it touches, and no others. Merges that want the same ones
+ * get them in the order in which they were applied.
  */
 public final class ProductionQueue {
   private final CatalogState state;
@@ -66,8 +66,8 @@ public final class ProductionQueue {
   }
 
   /**
-   * A merge also holds a table in which production has made its edits already, since a further change
-   * of that table would change its diff.
+   * A merge also holds a table in which production has made its edits already, since a further
+   * change of that table would change its diff.
    */
   private SchemaChange editsOf(Task task) {
     return mergeOf(task)

@@ -1,11 +1,11 @@
 package io.anabranch.catalog.state;
 
-import java.util.Objects;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
 
@@ -73,7 +73,9 @@ final class Replay {
       }
       case Edit.PutSwitch put -> {
         String task =
-            put.taskId() != null ? put.taskId() : state().queue(put.change().database()).getFirst().id();
+            put.taskId() != null
+                ? put.taskId()
+                : state().queue(put.change().database()).getFirst().id();
         switches = with(switches, task, put.change());
       }
       case Edit.RemoveSwitch _ -> {}

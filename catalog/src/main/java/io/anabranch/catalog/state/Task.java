@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A command that waits or runs in its database's queue. A branch runs one at a time, in order.
- * For production, see {@link ProductionQueue}.
+ * A command that waits or runs in its database's queue. A branch runs one at a time, in order. For
+ * production, see {@link ProductionQueue}.
  *
  * @param id chosen by whoever asked, so that asking again finds the same task
  */

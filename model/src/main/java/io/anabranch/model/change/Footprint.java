@@ -1,18 +1,24 @@
 package io.anabranch.model.change;
 
+import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.TableId;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * What some schema changes touch: their tables, and the names that those tables and their indexes
- * have before and after. Changes whose footprints do not overlap give the same schema in any order.
+ * What some schema changes touch: their tables, types and comments, and the names that those
+ * tables, indexes and types have before and after. Changes whose footprints do not overlap give the
+ * same schema in any order.
  */
 public final class Footprint {
-  private final Set<TableId> tables = new HashSet<>();
+  private final Set<Long> objects = new HashSet<>();
+
+  /** Any number of changes may use one type, so long as none changes it. */
+  private final Set<Long> usedTypes = new HashSet<>();
+
   private final Set<String> names = new HashSet<>();
 
   private Footprint() {}
@@ -26,7 +32,10 @@ public final class Footprint {
   }
 
   public boolean overlaps(Footprint other) {
-    return !Collections.disjoint(tables, other.tables) || !Collections.disjoint(names, other.names);
+    return !Collections.disjoint(objects, other.objects)
+        || !Collections.disjoint(objects, other.usedTypes)
+        || !Collections.disjoint(usedTypes, other.objects)
+        || !Collections.disjoint(names, other.names);
   }
 
   private void add(SchemaChange change) {
@@ -39,10 +48,17 @@ public final class Footprint {
           };
       versions.forEach(this::add);
     }
+    for (TypeChange type : change.types()) {
+      objects.add(type.id());
+      Stream.concat(Stream.ofNullable(type.before()), Stream.ofNullable(type.after()))
+          .forEach(version -> names.add(version.name()));
+    }
+    change.comments().forEach(comment -> objects.add(comment.object()));
   }
 
   private void add(Table table) {
-    tables.add(table.id());
+    SchemaObject.allOf(table).forEach(object -> objects.add(object.id()));
+    EnumVersions.usedBy(table).forEach(type -> usedTypes.add(type.id()));
     names.add(table.name());
     names.add(table.primaryKey().name());
     table.indexes().forEach(index -> names.add(index.name()));

@@ -1,10 +1,10 @@
 package io.anabranch.shard.role;
 
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
@@ -41,14 +41,13 @@ public interface Database {
   boolean hasMisfits(TableId table, StoreReader store);
 
   /**
-   * Returns the trees that must be complete before a pending switch can swap. They may be
-   * replaced until it is armed.
+   * Returns the trees that must be complete before a pending switch can swap. They may be replaced
+   * until it is armed.
    */
   Set<TreeId> switchTrees(SwitchPlan plan);
 
   /**
-   * Returns the rows that stop a pending switch. For production, finding none takes constant
-   * time.
+   * Returns the rows that stop a pending switch. For production, finding none takes constant time.
    */
   Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit);
 

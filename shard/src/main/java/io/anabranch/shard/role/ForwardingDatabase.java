@@ -4,6 +4,7 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
@@ -51,13 +52,13 @@ public interface ForwardingDatabase extends Database {
   }
 
   @Override
-  default Set<TreeId> switchTrees() {
-    return below().switchTrees();
+  default Set<TreeId> switchTrees(SwitchPlan plan) {
+    return below().switchTrees(plan);
   }
 
   @Override
-  default Misfit.Listing switchMisfits(StoreReader store, int limit) {
-    return below().switchMisfits(store, limit);
+  default Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
+    return below().switchMisfits(plan, store, limit);
   }
 
   @Override

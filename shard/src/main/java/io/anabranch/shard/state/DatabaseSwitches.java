@@ -55,7 +55,8 @@ public record DatabaseSwitches(long newest, List<SwitchRecord> records, History 
   /** Returns the pending switches that the catalog had given up when it planned this one. */
   public List<SwitchRecord> supersededBy(long switchId, SwitchPlan plan) {
     return active().stream()
-        .filter(record -> record.switchId() < switchId && !plan.earlier().contains(record.switchId()))
+        .filter(
+            record -> record.switchId() < switchId && !plan.earlier().contains(record.switchId()))
         .toList();
   }
 

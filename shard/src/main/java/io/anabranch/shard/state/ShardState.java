@@ -1,7 +1,5 @@
 package io.anabranch.shard.state;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.anabranch.base.WireTag;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.Notice;
@@ -12,7 +10,9 @@ import io.anabranch.shard.staging.StagedDatabase;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

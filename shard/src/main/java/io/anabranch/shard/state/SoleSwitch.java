@@ -33,11 +33,19 @@ record SoleSwitch(
       var committed = new SwitchRecord.Decision(history.attempt(), SwitchRecord.NO_ATTEMPT);
       records.add(
           new SwitchRecord(
-              history.switchId(), Phase.SWAPPED, null, history.attempt(), committed, 0, 0, history.position()));
+              history.switchId(),
+              Phase.SWAPPED,
+              null,
+              history.attempt(),
+              committed,
+              0,
+              0,
+              history.position()));
     }
     long position = phase == Phase.SWAPPED ? history.position() : 0;
     records.add(
-        new SwitchRecord(switchId, phase, plan, attempt, decision, longestBlockMicros, rows, position));
+        new SwitchRecord(
+            switchId, phase, plan, attempt, decision, longestBlockMicros, rows, position));
     return new DatabaseSwitches(
         switchId,
         records,

@@ -1,9 +1,8 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.shard.state.DatabaseSwitches.History;
-import io.anabranch.model.schema.Schema;
 import io.anabranch.model.change.Footprint;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
@@ -11,6 +10,7 @@ import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.state.DatabaseSwitches.History;
 import io.anabranch.shard.state.SwitchRecord.Decision;
 import io.anabranch.store.Batch;
 import io.anabranch.store.TreeId;
@@ -114,9 +114,7 @@ final class SwitchApplier {
         || decide.attempt() <= decision.abortedThrough()) {
       return present;
     }
-    boolean commits =
-        decide.proposed() == Outcome.COMMIT
-            && present.armedFor(decide.attempt());
+    boolean commits = decide.proposed() == Outcome.COMMIT && present.armedFor(decide.attempt());
     return present.decided(
         commits
             ? new Decision(decide.attempt(), decision.abortedThrough())
@@ -145,7 +143,9 @@ final class SwitchApplier {
     }
     long position = role.swap(batch, swap.database(), plan, swap.epochMillis());
     return all.with(present.swapped(swap.longestBlockMicros(), position))
-        .with(new History(swap.switchId(), plan, rewrittenAfter(all.history(), plan, swap.database())));
+        .with(
+            new History(
+                swap.switchId(), plan, rewrittenAfter(all.history(), plan, swap.database())));
   }
 
   private Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan, DatabaseId id) {

@@ -1,11 +1,9 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +71,8 @@ public record SwitchRecord(
   }
 
   SwitchRecord decided(Decision newDecision) {
-    return new SwitchRecord(switchId, phase, plan, attempt, newDecision, longestBlockMicros, rows, 0);
+    return new SwitchRecord(
+        switchId, phase, plan, attempt, newDecision, longestBlockMicros, rows, 0);
   }
 
   SwitchRecord moved(Phase next) {

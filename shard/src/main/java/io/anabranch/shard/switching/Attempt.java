@@ -1,13 +1,12 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.shard.role.Database;

@@ -1,9 +1,7 @@
 package io.anabranch.shard.switching;
 
-import java.util.function.Predicate;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.shard.commit.CommitGate;
 import io.anabranch.shard.state.SwitchRecord;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,10 @@
 package io.anabranch.shard.switching;
 
-import java.util.function.Predicate;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Table;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Phase;
@@ -28,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,7 +189,9 @@ final class Readiness {
     boolean sameTrees = shadows != null && shadows.trees.equals(trees);
     if (shadows == null || !sameTrees || shadows.schemaVersion != version) {
       PeerProgress peers =
-          shadows != null && sameTrees ? shadows.peers : new PeerProgress(term.shard(), survey, trees);
+          shadows != null && sameTrees
+              ? shadows.peers
+              : new PeerProgress(term.shard(), survey, trees);
       forget(key::equals);
       shadows = new Shadows(trees, peers, version);
       known.put(key, shadows);

@@ -1,6 +1,5 @@
 package io.anabranch.shard.switching;
 
-import java.util.function.Predicate;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -184,16 +184,15 @@ public final class Switches {
     }
     var key = new SwitchKey(id, request.switchId());
     SwitchRecord record = record(key);
-    if (other != null
-        || phase(key) != Phase.READY
-        || request.attempt() <= record.attempt()) {
+    if (other != null || phase(key) != Phase.READY || request.attempt() <= record.attempt()) {
       return vote(request);
     }
     var done = new CompletableFuture<Void>();
     arming.put(id, done);
     return gates
         .start(id, record, request.attempt())
-        .arm(readiness.progress(key, Phase.READY, null, 0).rowsTotal(), () -> readiness.misfits(key))
+        .arm(
+            readiness.progress(key, Phase.READY, null, 0).rowsTotal(), () -> readiness.misfits(key))
         .whenComplete((_, _) -> {
           arming.remove(id);
           term.later(() -> done.complete(null));
@@ -262,9 +261,7 @@ public final class Switches {
                     id, record.switchId(), record.decision().committed(), Outcome.COMMIT));
           }
           Attempt attempt = gates.attempt(id);
-          if (attempt != null
-              && attempt.key().equals(key)
-              && record.phase() == Phase.CANCELLED) {
+          if (attempt != null && attempt.key().equals(key) && record.phase() == Phase.CANCELLED) {
             attempt.end();
           }
           readiness.forget(key::equals);
@@ -332,7 +329,8 @@ public final class Switches {
 
   /** An earlier attempt must have ended before the next is tried, and a later one refuses this. */
   private CompletableFuture<Progress> armAfter(Attempt other, SwitchRequests.Arm request) {
-    if (other.key().id() != request.switchId() || record(other.key()).attempt() > request.attempt()) {
+    if (other.key().id() != request.switchId()
+        || record(other.key()).attempt() > request.attempt()) {
       return vote(request);
     }
     other.object();
@@ -371,7 +369,9 @@ public final class Switches {
       return logged;
     }
     Phase built = readiness.phase(key);
-    return built == Phase.READY && obstacleToArming(key.database()) != null ? Phase.VERIFYING : built;
+    return built == Phase.READY && obstacleToArming(key.database()) != null
+        ? Phase.VERIFYING
+        : built;
   }
 
   private @Nullable String obstacleToArming(DatabaseId id) {
@@ -394,7 +394,8 @@ public final class Switches {
     if (!record.active()) {
       long rows = record.rows();
       return CompletableFuture.completedFuture(
-          new Progress(phase, rows, rows, 0, Misfit.Listing.NONE, record.position(), block, null, null));
+          new Progress(
+              phase, rows, rows, 0, Misfit.Listing.NONE, record.position(), block, null, null));
     }
     String obstacle =
         phase == Phase.VERIFYING && readiness.phase(key) == Phase.READY

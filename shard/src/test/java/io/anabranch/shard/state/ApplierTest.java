@@ -1,8 +1,5 @@
 package io.anabranch.shard.state;
 
-import java.util.stream.LongStream;
-import io.anabranch.model.change.TableChange;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -11,6 +8,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -26,8 +24,10 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,7 +140,8 @@ class ApplierTest {
 
   @Test
   void twoSwitchesOfOneTableAreNeverPending() {
-    var drop = new SchemaChange(List.of(new TableChange.Dropped(role.schema().tables().getFirst())));
+    var drop =
+        new SchemaChange(List.of(new TableChange.Dropped(role.schema().tables().getFirst())));
     beginBeside(1, drop);
     beginBeside(2, drop, 1L);
 

@@ -9,8 +9,8 @@ import io.anabranch.api.Problem;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.simulation.World;
-import io.anabranch.simulation.frontend.SqlConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
- * Merges changes of another table while the developer works, and sometimes pauses them. It holds one
- * merge postponed until the developer's has swapped, which must not have to wait for it.
+ * Merges changes of another table while the developer works, and sometimes pauses them. It holds
+ * one merge postponed until the developer's has swapped, which must not have to wait for it.
  */
 final class Colleague {
   private static final String BRANCH = "colleague";
@@ -85,7 +85,8 @@ final class Colleague {
   private void merge() {
     client.call(Endpoint.MERGE_REQUEST, BRANCH, Messages.RequestMerge.CHECKED);
     client.call(Endpoint.MERGE_APPROVE, BRANCH, new Messages.Approve(null));
-    MergeStatus status = client.call(Endpoint.MERGE_APPLY, BRANCH, new Messages.Apply(world.chance(0.5)));
+    MergeStatus status =
+        client.call(Endpoint.MERGE_APPLY, BRANCH, new Messages.Apply(world.chance(0.5)));
     world.check(status.waitingFor().isEmpty(), "no merge waits for one of other tables", status);
     if (world.chance(0.5)) {
       director.sleep(world.between(Duration.ofMillis(1), Duration.ofMillis(100)));
@@ -110,7 +111,9 @@ final class Colleague {
       client.call(Endpoint.MERGE_PAUSE, BRANCH);
     } catch (ApiException tooLate) {
       world.check(
-          tooLate.problem().kind() == Problem.Kind.REFUSED, "a late pause is refused", tooLate.problem());
+          tooLate.problem().kind() == Problem.Kind.REFUSED,
+          "a late pause is refused",
+          tooLate.problem());
       return;
     }
     write();
@@ -137,7 +140,8 @@ final class Colleague {
 
   private void write() {
     production(
-        "INSERT INTO memos (id) VALUES (%d), (%d) ON CONFLICT DO NOTHING".formatted(rows, rows + 1));
+        "INSERT INTO memos (id) VALUES (%d), (%d) ON CONFLICT DO NOTHING"
+            .formatted(rows, rows + 1));
     rows += 2;
   }
 
@@ -145,7 +149,9 @@ final class Colleague {
     List<List<String>> expected =
         IntStream.range(0, rows)
             .mapToObj(id ->
-                IntStream.range(-1, columns).mapToObj(c -> String.valueOf(id + Math.max(c, 0))).toList())
+                IntStream.range(-1, columns)
+                    .mapToObj(c -> String.valueOf(id + Math.max(c, 0)))
+                    .toList())
             .toList();
     List<List<String>> found = production("SELECT * FROM memos ORDER BY id");
     world.check(found.equals(expected), "overlapping merges keep every row", found, expected);

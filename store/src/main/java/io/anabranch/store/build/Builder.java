@@ -49,6 +49,7 @@ public final class Builder {
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
   private final Map<TreeId, BuildProgress> failures = new HashMap<>();
   private final SequencedSet<Long> queued = new LinkedHashSet<>();
+
   /** The builds that a pause has stopped, and how far each had come. */
   private final Map<Long, BuildProgress> suspended = new HashMap<>();
 

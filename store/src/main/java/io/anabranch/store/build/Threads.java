@@ -1,7 +1,5 @@
 package io.anabranch.store.build;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.anabranch.base.budget.Priority;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -10,12 +8,14 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -64,8 +64,8 @@ public final class Threads implements Workers.Builders, AutoCloseable {
   }
 
   /**
-   * A task of a long build can keep its thread for many seconds while the budget is tight. So beside
-   * one, short builds have a thread of their own, which pays the same budget.
+   * A task of a long build can keep its thread for many seconds while the budget is tight. So
+   * beside one, short builds have a thread of their own, which pays the same budget.
    */
   @Override
   public Workers.Builders forShortBuilds() {

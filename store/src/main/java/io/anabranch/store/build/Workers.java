@@ -36,7 +36,14 @@ public record Workers(
     return rows > MOST_ROWS_OF_A_SHORT_BUILD
         ? this
         : new Workers(
-            scheduler, builders.forShortBuilds(), chores, threads, sortBytes, smallRows, leastRangeBytes, freeBytes);
+            scheduler,
+            builders.forShortBuilds(),
+            chores,
+            threads,
+            sortBytes,
+            smallRows,
+            leastRangeBytes,
+            freeBytes);
   }
 
   /** Somewhere to run work that blocks. */
