@@ -20,6 +20,19 @@ async function useCursors(client) {
   await ids.close();
 }
 
+async function useEnums(client) {
+  await client.query("CREATE TYPE size AS ENUM ('small', 'large'); CREATE TABLE shirts (id int PRIMARY KEY, size size)");
+  await client.query("INSERT INTO shirts VALUES (1, $1), (2, $2::size)", ["large", "small"]);
+  await assert.rejects(client.query("UPDATE shirts SET size = $1", ["huge"]), { code: "22P02" });
+  const sizes = await client.query("SELECT size FROM shirts WHERE size = ANY($1) ORDER BY size", [["large", "small"]]);
+  assert.deepEqual(sizes.rows, [{ size: "small" }, { size: "large" }]);
+  const type = await client.query("SELECT typname FROM pg_type WHERE oid = $1", [sizes.fields[0].dataTypeID]);
+  assert.deepEqual(type.rows, [{ typname: "size" }]);
+  const sql = postgres({ max: 1 });
+  assert.deepEqual([...(await sql`SELECT id FROM shirts WHERE size > ${"small"}`)], [{ id: 1 }]);
+  await sql.end();
+}
+
 async function usePostgresJs() {
   const sql = postgres({ max: 1 });
   await assert.rejects(sql`SELECT * FROM missing WHERE id = ${1}`, { code: "42P01" });
@@ -57,6 +70,7 @@ async function main() {
   assert.deepEqual((await client.query(listed, [[], [note.body]])).rows, []);
   await assert.rejects(client.query(listed, ["1 2", []]), { code: "22P02" });
   await useCursors(client);
+  await useEnums(client);
   await client.end();
   await usePostgresJs();
   console.log("done");

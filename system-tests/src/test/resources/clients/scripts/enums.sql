@@ -106,6 +106,7 @@ COMMENT ON TYPE mood IS 'a type';
 COMMENT ON INDEX e_pkey IS 'an index';
 COMMENT ON CONSTRAINT e_pkey ON e IS 'a key';
 COMMENT ON CONSTRAINT e_r_check ON e IS 'a check';
+\dT+ mood
 COMMENT ON TABLE missing IS '';
 COMMENT ON TABLE e_pkey IS '';
 COMMENT ON INDEX e IS '';

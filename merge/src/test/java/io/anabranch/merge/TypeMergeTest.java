@@ -2,6 +2,7 @@ package io.anabranch.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
@@ -11,6 +12,7 @@ import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +106,34 @@ class TypeMergeTest {
         .extracting(EnumType.Label::text)
         .containsExactly("r", "z", "b", "p", "q");
     assertThat(result.warnings()).isEmpty();
+  }
+
+  @Test
+  void aValueThatProductionTookBackLeavesTheBranchUnlessItIsUsed() {
+    SchemaChange added = edit("e: ADD VALUE 'p'");
+    Schema merged = added.applyTo(base);
+    SchemaChange back =
+        added
+            .definitionsReversed()
+            .then(
+                new EnumVersions(Map.of(base.types().getFirst().id(), base.types().getFirst()))
+                    .following(merged));
+    SchemaChange more = SchemaEditor.apply(merged, "ALTER TYPE e ADD VALUE 'q'", context).change();
+    SchemaChange used =
+        SchemaEditor.apply(merged, "ALTER TABLE t ALTER x SET DEFAULT 'p'", context).change();
+
+    assertThat(
+            ThreeWayMerge.merge(merged, back, more)
+                .forBranch()
+                .applyTo(more.applyTo(merged))
+                .types()
+                .getFirst()
+                .labels())
+        .extracting(EnumType.Label::text)
+        .containsExactly("a", "b", "q");
+    assertThat(ThreeWayMerge.merge(merged, back, used).conflicts())
+        .extracting(MergeResult.Conflict::object)
+        .containsExactly("type e");
   }
 
   private MergeResult merge(String production, String branch) {

@@ -223,7 +223,7 @@ final class PgCatalog {
         .fixed("typnotnull", false)
         .fixed("typrelid typelem typarray typbasetype typcollation typndims", 0)
         .fixed("typtypmod", -1)
-        .nulls("typdefault");
+        .nulls("typdefault typacl");
   }
 
   private static SystemTable<?> labels() {

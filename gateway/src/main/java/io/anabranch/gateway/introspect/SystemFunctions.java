@@ -227,6 +227,7 @@ public final class SystemFunctions {
         List.of(BIGINT),
         1,
         _ -> true);
+    define("pg_is_other_temp_schema", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
     define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
     define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);

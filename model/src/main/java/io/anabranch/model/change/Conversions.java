@@ -14,6 +14,7 @@ import io.anabranch.model.type.Type.Kind;
 import io.anabranch.model.type.Zone;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -127,7 +128,7 @@ public final class Conversions {
   /** Text that is too long only by its trailing spaces loses them without an error. */
   private static boolean cutsSpaces(Type from, Type to) {
     boolean isPadded = from.kind() == Kind.CHAR && from.length() >= 0;
-    return from.isText() && !isPadded && !widens(from, to);
+    return from.isText() && to.isText() && !isPadded && !widens(from, to);
   }
 
   /** Where clocks change, two instants can have one reading, and two readings one instant. */
@@ -189,6 +190,12 @@ public final class Conversions {
           if (!(node instanceof Expr.Cast outer)) {
             return node;
           }
+          if (outer.operand() instanceof Expr.Cast parsed
+              && parsed.operand().type().isText()
+              && onlyGainsValues(parsed.type(), outer.type())) {
+            // Adding the value that a conversion lacked ends the misfits that have it.
+            return new Expr.Cast(outer.type(), parsed.operand(), parsed.explicit());
+          }
           Expr source =
               outer.operand() instanceof Expr.Cast inner
                       && Casts.keepsBytes(inner.operand().type(), inner.type())
@@ -201,5 +208,11 @@ public final class Conversions {
               ? new Expr.Cast(outer.type(), source, outer.explicit())
               : node;
         });
+  }
+
+  private static boolean onlyGainsValues(Type from, Type to) {
+    return from.isEnum()
+        && to.isEnum()
+        && Set.copyOf(to.asEnum().labels()).containsAll(from.asEnum().labels());
   }
 }

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +21,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.util.PGobject;
 
 /** Enums and comments on a real cluster: fed to branches, merged, and seen from older branches. */
 class EnumsTest {
@@ -140,6 +146,28 @@ class EnumsTest {
   }
 
   @Test
+  void addingTheValueThatAConversionLackedEndsItsMisfitsAndOlderBranchesStayFed()
+      throws SQLException {
+    begin("CREATE TABLE @ (id int PRIMARY KEY, s text)", "INSERT INTO @ VALUES (1, 'new')");
+    control.create(other);
+    run(other, "INSERT INTO @ VALUES (9, 'own')");
+    run(name, "ALTER TABLE @ ALTER s TYPE @_t USING s::@_t");
+    run(PRODUCTION, "INSERT INTO @ VALUES (2, 'late')");
+    assertThat(read(name, "SELECT s FROM @")).containsExactly("new");
+    assertThat(control.misfits(name)).hasSize(1);
+
+    run(name, "ALTER TYPE @_t ADD VALUE 'late' BEFORE 'new'");
+    assertThat(read(name, "SELECT s FROM @ ORDER BY s")).containsExactly("late", "new");
+    assertThat(control.misfits(name)).isEmpty();
+    control.verify(name);
+    assertThat(control.diff(name).warnings()).isEmpty();
+    assertThat(control.merge(name)).isTrue();
+    run(PRODUCTION, "INSERT INTO @ VALUES (3, 'done')");
+    assertThat(read(other, "SELECT s FROM @ ORDER BY s"))
+        .containsExactly("done", "late", "new", "own");
+  }
+
+  @Test
   void aTypeOrCommentAloneMergesAndProductionKeepsItsRowsSafe() throws SQLException {
     begin("CREATE TABLE @ (id int PRIMARY KEY, s @_t)", "INSERT INTO @ VALUES (1, 'new')");
     assertThatThrownBy(() -> run(PRODUCTION, "ALTER TYPE @_t RENAME VALUE 'new' TO 'open'"))
@@ -189,6 +217,39 @@ class EnumsTest {
         .containsExactly(written + "|held");
     control.catchUp(name);
     control.verify(name);
+  }
+
+  @Test
+  void binaryCopyAndBatchesCarryTheText() throws Exception {
+    run(
+        PRODUCTION,
+        "CREATE TYPE @_t AS ENUM ('new', 'done')",
+        "CREATE TABLE @ (id int PRIMARY KEY, s @_t)");
+    try (Connection connection = cluster.connect(PRODUCTION);
+        var insert =
+            connection.prepareStatement(
+                "INSERT INTO " + name + " VALUES (?, ?) RETURNING s",
+                Statement.RETURN_GENERATED_KEYS)) {
+      for (int id = 0; id < 20; id++) {
+        var value = new PGobject();
+        value.setType(name + "_t");
+        value.setValue(id < 15 ? "done" : "new");
+        insert.setInt(1, id);
+        insert.setObject(2, value);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).hasSize(20).containsOnly(1);
+      var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      var binary = new ByteArrayOutputStream();
+      copy.copyOut("COPY " + name + " TO STDOUT (FORMAT binary)", binary);
+      assertThat(binary.toString(StandardCharsets.ISO_8859_1)).contains("\4done", "\3new");
+      run(PRODUCTION, "DELETE FROM @");
+      copy.copyIn(
+          "COPY " + name + " FROM STDIN (FORMAT binary)",
+          new ByteArrayInputStream(binary.toByteArray()));
+    }
+    assertThat(read(PRODUCTION, "SELECT s, count(*) FROM @ GROUP BY s ORDER BY s"))
+        .containsExactly("new|5", "done|15");
   }
 
   private void write(AtomicInteger written, AtomicBoolean stopping) {
