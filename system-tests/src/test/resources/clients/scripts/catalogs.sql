@@ -18,3 +18,18 @@ SELECT array_length(conkey, 1), array_length(conkey, 2), array_upper(conkey, 2) 
 SELECT conname FROM pg_constraint WHERE conrelid IN (SELECT pg_catalog.pg_partition_ancestors('"Described"') UNION ALL VALUES ('"Described"'::pg_catalog.regclass)) ORDER BY conname;
 -- What asyncpg's pool sends when it takes a connection back.
 SELECT pg_advisory_unlock_all() \; CLOSE ALL \; UNLISTEN * \; RESET ALL;
+-- Arrays, as the tools that reflect a schema use them.
+SELECT conname, array_agg(attname ORDER BY attnum DESC), array_agg(DISTINCT attnotnull), array_agg(attnum ORDER BY attnum) FILTER (WHERE attnum > 1), array_agg(attnum) FILTER (WHERE false), string_agg(attname::text, '+' ORDER BY attname DESC) FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = '"Described"'::regclass GROUP BY 1 ORDER BY 1;
+SELECT array_agg(nullif(attnum, 2) ORDER BY attnum), count(*) FROM pg_attribute WHERE attrelid = '"Described"'::regclass AND attnum > 0;
+SELECT k.* FROM pg_index, unnest(indkey, indoption) WITH ORDINALITY k (key, option) WHERE indexrelid = 'described_at'::regclass;
+SELECT unnest(indkey), generate_subscripts(indkey, 1), generate_series(1, 3) FROM pg_index WHERE indexrelid = 'described_at'::regclass;
+SELECT json_build_object('a', relname, 'b', relhasindex, 3, relchecks, 'd', NULL) FROM pg_class WHERE oid = '"Described"'::regclass;
+SELECT ' PUBLIC . "Described"'::regclass::text, to_regclass('other.described_at');
+SELECT 'a..b'::regclass;
+SELECT column_name FROM information_schema.constraint_column_usage WHERE table_name = 'Described' ORDER BY 1;
+-- Counters show as sequences.
+SELECT s.relname, s.relkind, d.refobjsubid, d.deptype, q.seqstart, q.seqmax FROM pg_class s JOIN pg_depend d ON d.objid = s.oid AND d.classid = 'pg_class'::regclass JOIN pg_sequence q ON q.seqrelid = s.oid WHERE d.refobjid = '"Described"'::regclass ORDER BY 1;
+SELECT sequencename, data_type, max_value FROM pg_sequences WHERE sequencename LIKE 'Described%' ORDER BY 1;
+CREATE INDEX ON "Described" (label varchar_pattern_ops DESC);
+CREATE INDEX ON "Described" (amount varchar_pattern_ops);
+SELECT indexname FROM pg_indexes WHERE tablename = 'Described' ORDER BY 1;

@@ -105,19 +105,20 @@ record Side(
     UnaryOperator<Expr> follow = expr -> Exprs.substitute(expr, references);
     Table.PrimaryKey key = table.primaryKey();
     return new Table(
-        other.id(),
-        table.name(),
-        table.columns().stream()
-            .map(column ->
-                column
-                    .withId(newId.apply(column.id()))
-                    .withGenerated(
-                        column.generated() == null ? null : follow.apply(column.generated())))
-            .toList(),
-        new Table.PrimaryKey(key.id(), key.name(), key.columns().stream().map(newId).toList()),
-        newId.apply(table.shardKey()),
-        table.indexes().stream().map(index -> index.map(follow)).toList(),
-        table.checks().stream().map(check -> check.map(follow)).toList());
+            other.id(),
+            table.name(),
+            table.columns().stream()
+                .map(column ->
+                    column
+                        .withId(newId.apply(column.id()))
+                        .withGenerated(
+                            column.generated() == null ? null : follow.apply(column.generated())))
+                .toList(),
+            new Table.PrimaryKey(key.id(), key.name(), key.columns().stream().map(newId).toList()),
+            newId.apply(table.shardKey()),
+            table.indexes().stream().map(index -> index.map(follow)).toList(),
+            table.checks().stream().map(check -> check.map(follow)).toList())
+        .placedLike(table);
   }
 
   String label() {

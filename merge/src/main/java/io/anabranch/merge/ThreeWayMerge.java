@@ -136,7 +136,8 @@ public final class ThreeWayMerge {
                     .filter(twin -> Expressions.sameDefinition(column, twin))
                     .isPresent())
         || !renumbered.primaryKey().columns().equals(ours.primaryKey().columns())
-        || !renumbered.shardKey().equals(ours.shardKey())) {
+        || !renumbered.shardKey().equals(ours.shardKey())
+        || !renumbered.equals(renumbered.placedLike(ours))) {
       throw Clash.addedTwice();
     }
     SharedSteps.requireSameRewrites(
@@ -145,13 +146,14 @@ public final class ThreeWayMerge {
         Side.renumber(branch.lineageOf(onBranch), theirs, renumbered));
     Table bare =
         new Table(
-            ours.id(),
-            ours.name(),
-            ours.columns(),
-            ours.primaryKey(),
-            ours.shardKey(),
-            List.of(),
-            List.of());
+                ours.id(),
+                ours.name(),
+                ours.columns(),
+                ours.primaryKey(),
+                ours.shardKey(),
+                List.of(),
+                List.of())
+            .placedLike(ours);
     mergeSides(Side.created(true, bare, ours, ours), Side.created(false, bare, renumbered, theirs));
   }
 

@@ -75,7 +75,7 @@ public final class CopyIn {
     Schema schema = session.database().refreshSchema();
     this.session = session;
     this.options = statement.options();
-    if (session.work().creates(statement.table())) {
+    if (session.work().newTable(statement.table()).isPresent()) {
       session.work().requireNoDdl();
     }
     this.table = Planner.table(schema, statement.table());

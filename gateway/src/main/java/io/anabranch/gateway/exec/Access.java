@@ -178,7 +178,7 @@ public final class Access {
   }
 
   private int shardOf(Object value, Execution execution) {
-    return Sharding.shardOf(shardKeyType, value, execution.shardCount());
+    return Sharding.shardOf(shardKeyType, value, table.shardsUsed(execution.shardCount()));
   }
 
   private static List<KeyRange> disjoint(List<KeyRange> ranges) {

@@ -12,15 +12,23 @@ import java.util.TreeMap;
 
 /**
  * Folds rows, or the partial results of shards, into one row for each group: its keys, then its
- * aggregates.
+ * aggregates, then its ordered aggregates.
  */
 public final class Groups {
+  private record Group(List<Accumulator> accumulators, List<List<List<Object>>> gathered) {}
+
   private final Execution execution;
   private final int keyCount;
   private final List<Aggregate> aggregates;
-  private final Map<List<Object>, List<Accumulator>> groups;
+  private final List<OrderedAggregate> ordered;
+  private final Map<List<Object>, Group> groups;
 
-  public Groups(Execution execution, List<Type> keys, List<Aggregate> aggregates) {
+  public Groups(
+      Execution execution,
+      List<Type> keys,
+      List<Aggregate> aggregates,
+      List<OrderedAggregate> ordered) {
+    this.ordered = ordered;
     this.execution = execution;
     this.keyCount = keys.size();
     this.aggregates = aggregates;
@@ -30,9 +38,15 @@ public final class Groups {
     }
   }
 
-  /** Adds a row of the keys followed by each aggregate's argument. */
+  /**
+   * Adds a row of the keys followed by each aggregate's argument. Its source is in the registers.
+   */
   public void addRow(List<Object> row) {
-    List<Accumulator> group = group(row);
+    Group whole = group(row);
+    for (int i = 0; i < ordered.size(); i++) {
+      ordered.get(i).gather(whole.gathered().get(i), execution);
+    }
+    List<Accumulator> group = whole.accumulators();
     for (int i = 0; i < group.size(); i++) {
       Object argument = row.get(keyCount + i);
       if (argument != null) {
@@ -46,7 +60,7 @@ public final class Groups {
 
   /** Adds a row of the keys followed by each aggregate's state on a shard. */
   public void addPartial(List<Object> row) {
-    List<Accumulator> group = group(row);
+    List<Accumulator> group = group(row).accumulators();
     for (int i = 0; i < group.size(); i++) {
       Bytes state = (Bytes) row.get(keyCount + i);
       if (grows(aggregates.get(i))) {
@@ -62,7 +76,10 @@ public final class Groups {
             groups.entrySet(),
             group -> {
               List<Object> row = new ArrayList<>(group.getKey().subList(0, keyCount));
-              group.getValue().forEach(accumulator -> row.add(accumulator.result()));
+              group.getValue().accumulators().forEach(accumulator -> row.add(accumulator.result()));
+              for (int i = 0; i < ordered.size(); i++) {
+                row.add(ordered.get(i).result(group.getValue().gathered().get(i), execution));
+              }
               return row;
             }));
   }
@@ -71,13 +88,15 @@ public final class Groups {
     return aggregate.distinct() || aggregate.function() == Aggregate.Function.STRING_AGG;
   }
 
-  private List<Accumulator> group(List<Object> row) {
+  private Group group(List<Object> row) {
     execution.checkCancelled();
     return groups.computeIfAbsent(
         row,
         _ -> {
           execution.hold(row, "GROUP BY or DISTINCT");
-          return aggregates.stream().map(Aggregate::newAccumulator).toList();
+          return new Group(
+              aggregates.stream().map(Aggregate::newAccumulator).toList(),
+              ordered.stream().<List<List<Object>>>map(_ -> new ArrayList<>()).toList());
         });
   }
 }

@@ -146,7 +146,10 @@ public final class RowBatch {
         target.generatedShardKey == null ? givenShardKey : target.generatedShardKey.evaluate(row);
     // Any shard will refuse a NULL key, in PostgreSQL's words.
     int shard =
-        shardKey == null ? 0 : Sharding.shardOf(target.shardKey.type(), shardKey, parts.length);
+        shardKey == null
+            ? 0
+            : Sharding.shardOf(
+                target.shardKey.type(), shardKey, target.table.shardsUsed(parts.length));
     Part part = parts[shard];
     if (part == null) {
       part = new Part(new ArrayList<>(), ImmutableLongArray.builder());

@@ -7,13 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the heap that a decoded row takes. */
-final class RowSizes {
+public final class RowSizes {
   private static final int ROW_OVERHEAD = 96;
   private static final int VALUE_OVERHEAD = 40;
 
   private RowSizes() {}
 
-  static long of(List<Object> row) {
+  public static long of(List<Object> row) {
     long bytes = ROW_OVERHEAD;
     for (Object value : row) {
       bytes += VALUE_OVERHEAD + 2 * content(value);

@@ -5,7 +5,9 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class Slots {
   }
 
   private final List<@Nullable Computation> computations;
+  private final Map<Expr, CatalogType> catalogTypes = new HashMap<>();
   private final int parameterCount;
 
   public Slots(int parameterCount) {
@@ -39,6 +42,18 @@ public final class Slots {
 
   public Expr.Parameter computed(Type type, Computation computation) {
     return add(type, computation);
+  }
+
+  /** Notes that a new slot holds the text of such a type, if one is given, and returns the slot. */
+  public Expr.Parameter holding(@Nullable CatalogType type, Expr.Parameter slot) {
+    if (type != null) {
+      catalogTypes.put(slot, type);
+    }
+    return slot;
+  }
+
+  public @Nullable CatalogType catalogType(Expr value) {
+    return catalogTypes.get(value);
   }
 
   /** Marks a client's parameter as an array, which only {@link Execution#array} may read. */

@@ -188,7 +188,7 @@ final class Conversation implements AutoCloseable {
       try (Portal portal = cache.portal(parsed, session)) {
         SharedStatement statement = Objects.requireNonNull(portal.statement.shared);
         runner.requireUsable(statement);
-        if (runner.canPlan(statement)) {
+        if (statement.isPlanned()) {
           binder.check(portal, statement);
         }
         objects.closePortal("");
@@ -227,7 +227,7 @@ final class Conversation implements AutoCloseable {
 
   private List<ParameterType> parameterTypes(
       @Nullable SharedStatement shared, List<@Nullable ParameterType> declared) {
-    Planned plan = shared != null && runner.canPlan(shared) ? shared.plan(session) : null;
+    Planned plan = shared != null && shared.isPlanned() ? shared.plan(session) : null;
     List<ParameterType> types = new ArrayList<>();
     for (int i = 0; i < (shared == null ? declared : shared.declaredTypes()).size(); i++) {
       ParameterType used =
@@ -271,7 +271,7 @@ final class Conversation implements AutoCloseable {
             new SentParameters(parameters, parameterFormats, statement.parameterTypes, session),
             resultFormats);
     objects.add(name, portal, work.savepointCount());
-    if (statement.shared == null || !runner.canPlan(statement.shared)) {
+    if (statement.shared == null || !statement.shared.isPlanned()) {
       portal.parameters.requireWellFormed();
     } else {
       binder.check(portal, statement.shared);
@@ -330,7 +330,7 @@ final class Conversation implements AutoCloseable {
   }
 
   private void refreshFor(@Nullable SharedStatement shared) {
-    if (shared != null && runner.canPlan(shared) && shared.plan(session).usesTables()) {
+    if (shared != null && shared.isPlanned() && shared.plan(session).usesTables()) {
       session.database().refreshSchema();
     }
   }

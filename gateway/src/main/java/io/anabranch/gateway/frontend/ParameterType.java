@@ -2,10 +2,10 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The type in which a client sends a parameter: one value of it, or an array. */
@@ -24,14 +24,14 @@ record ParameterType(Type element, boolean array) {
         .map(type -> new ParameterType(type, false))
         .or(() ->
             Type.builtIn().stream()
-                .filter(type -> arrayOid(type.kind()) == oid)
+                .filter(type -> CatalogType.arrayOid(type.kind()) == oid)
                 .findFirst()
                 .map(type -> new ParameterType(type, true)))
         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
   }
 
   int oid() {
-    return array ? arrayOid(element.kind()) : element.oid();
+    return array ? CatalogType.arrayOid(element.kind()) : element.oid();
   }
 
   /** Refuses a declared type that the statement cannot use. Text may be cast to an array. */
@@ -43,27 +43,5 @@ record ParameterType(Type element, boolean array) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
     }
-  }
-
-  private static int arrayOid(Type.Kind kind) {
-    return switch (kind) {
-      case BOOLEAN -> 1000;
-      case BYTEA -> 1001;
-      case SMALLINT -> 1005;
-      case INTEGER -> 1007;
-      case TEXT, UNKNOWN, ENUM -> 1009;
-      case CHAR -> 1014;
-      case VARCHAR -> 1015;
-      case BIGINT -> 1016;
-      case REAL -> 1021;
-      case DOUBLE -> 1022;
-      case TIMESTAMP -> 1115;
-      case DATE -> 1182;
-      case TIMESTAMPTZ -> 1185;
-      case INTERVAL -> 1187;
-      case NUMERIC -> 1231;
-      case UUID -> 2951;
-      case JSONB -> 3807;
-    };
   }
 }

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.copy.CopyIn;
 import io.anabranch.gateway.copy.CopyOut;
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
@@ -105,14 +106,9 @@ final class PortalRunner {
     }
   }
 
-  /** Returns whether the statement has a plan that can be made now. */
-  boolean canPlan(SharedStatement statement) {
-    return statement.isPlanned() && PortalSeed.rowCount(statement, session).isEmpty();
-  }
-
   /** Returns whether the statement gives rows, which no schema can change. */
   boolean givesRows(SharedStatement statement) {
-    return canPlan(statement)
+    return statement.isPlanned()
         && !(statement.statement() instanceof Copy)
         && statement.plan(session).columns() != null;
   }
@@ -127,9 +123,10 @@ final class PortalRunner {
           .string(column.name())
           .int32(origin == null ? 0 : (int) Oids.of(origin.table()))
           .int16(origin == null ? 0 : origin.number());
+      CatalogType shown = column.catalogType();
       output
-          .int32(column.type().oid())
-          .int16(column.type().size())
+          .int32(shown == null ? column.type().oid() : shown.oid())
+          .int16(shown == null ? column.type().size() : shown.size())
           .int32(column.type().typmod())
           .int16(formats.isBinary(i) ? 1 : 0);
     }
@@ -216,8 +213,7 @@ final class PortalRunner {
       case Copy.In copy -> copyIn(copy);
       case Copy.TableOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
       case Copy.QueryOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
-      case Write.Insert insert when !canPlan(statement) ->
-          seed(new PortalSeed(session, portal, statement, insert));
+
       case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
       default -> plans.start(portal, statement, alone);
     };
@@ -230,16 +226,6 @@ final class PortalRunner {
     }
     work.addDdl(parsed, alone);
     return new Portal.Started(Outcome.done(ddl.tag()), null);
-  }
-
-  private Portal.Started seed(PortalSeed seed) {
-    work.addSeed(seed);
-    return new Portal.Started(
-        new Outcome(
-            "INSERT 0",
-            PortalSeed.rowCount(seed.statement(), session).orElseThrow(),
-            RowSource.EMPTY),
-        null);
   }
 
   private Portal.Started copyIn(Copy.In copy) {
@@ -281,11 +267,17 @@ final class PortalRunner {
             value == null
                 ? null
                 : formats.isBinary(i)
-                    ? BinaryFormat.format(type, value)
+                    ? binary(columns.get(i), value, zone)
                     : TextFormat.format(type, value, zone).getBytes(StandardCharsets.UTF_8));
       }
       output.end();
     }
     return sent;
+  }
+
+  private static byte[] binary(ResultColumn column, Object value, Zone zone) {
+    return column.catalogType() instanceof CatalogType.Array array
+        ? BinaryArrays.format(array, (String) value, zone)
+        : BinaryFormat.format(column.type(), value);
   }
 }

@@ -102,6 +102,10 @@ final class SharedStatement {
   }
 
   Planned planOn(Schema schema, Session session) {
+    // Such a plan may use tables that no other session has.
+    if (session.work().hasDdl()) {
+      return make(schema, Map.of(), session);
+    }
     Planned known = planned;
     if (known == null || known.schemaVersion() < schema.version()) {
       known = make(schema, Map.of(), session);
@@ -116,7 +120,8 @@ final class SharedStatement {
    */
   Planned planFor(Map<Integer, Integer> lengths, Session session) {
     Schema schema = session.schema();
-    Sized known = sized;
+    boolean shared = !session.work().hasDdl();
+    Sized known = shared ? sized : null;
     Map<Integer, Integer> capacities = new HashMap<>(known == null ? Map.of() : known.capacities());
     lengths.forEach((parameter, length) ->
         capacities.merge(
@@ -129,7 +134,7 @@ final class SharedStatement {
       return known.plan();
     }
     Planned plan = make(schema, capacities, session);
-    if (capacities.values().stream().allMatch(capacity -> capacity <= LONGEST_KEPT)) {
+    if (shared && capacities.values().stream().allMatch(capacity -> capacity <= LONGEST_KEPT)) {
       sized = new Sized(capacities, plan);
     }
     return plan;
@@ -150,6 +155,11 @@ final class SharedStatement {
           default -> statement();
         };
     return Planner.plan(
-        toPlan, declaredTypes, arrayCapacities, schema, session.services().cluster().shardCount());
+        toPlan,
+        declaredTypes,
+        arrayCapacities,
+        schema,
+        session.work()::newTable,
+        session.services().cluster().shardCount());
   }
 }

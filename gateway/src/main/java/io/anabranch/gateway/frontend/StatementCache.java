@@ -33,7 +33,8 @@ public final class StatementCache {
   /** Returns a portal for one statement of a simple query. */
   Portal portal(Parsed parsed, Session session) {
     Optional<Literals.Lifted> lifted =
-        parsed.statement() instanceof Query || parsed.statement() instanceof Write
+        !session.work().hasDdl()
+                && (parsed.statement() instanceof Query || parsed.statement() instanceof Write)
             ? Literals.lift(parsed.statement(), session.schema())
             : Optional.empty();
     return lifted

@@ -1,5 +1,8 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -40,6 +43,23 @@ public record ArrayText(List<@Nullable String> elements, int firstIndex) {
                     ? element.toString()
                     : '"' + element.toString().replaceAll("[\"\\\\]", "\\\\$0") + '"')
         .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /** Returns the text of an array of values of a type. */
+  public static String format(List<Object> values, Type type, Zone zone) {
+    return format(
+        values.stream()
+            .<@Nullable String>map(
+                value -> value == null ? null : TextFormat.format(type, value, zone))
+            .toList());
+  }
+
+  /** Returns the elements as values of a type. */
+  public List<Object> values(Type type, Zone zone) {
+    return Arrays.asList(
+        elements.stream()
+            .<@Nullable Object>map(text -> text == null ? null : TextFormat.parse(type, text, zone))
+            .toArray());
   }
 
   public @Nullable String get(long index) {

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
@@ -10,9 +11,11 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -23,14 +26,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
 final class Catalog {
-  /** A table or, if there is one, an index of it. */
-  record Rel(Table table, @Nullable Key key) {
+  /** A table or, if one is given, an index of it or the sequence of a column's counter. */
+  record Rel(Table table, @Nullable Key key, @Nullable Column counted) {
+    boolean isTable() {
+      return key == null && counted == null;
+    }
+
     long oid() {
-      return key == null ? Oids.of(table.id()) : key.oid();
+      return key != null
+          ? key.oid()
+          : counted != null ? Oids.of(counted.id()) : Oids.of(table.id());
     }
 
     String name() {
-      return key == null ? table.name() : key.index().name();
+      return key != null
+          ? key.index().name()
+          : counted != null ? sequenceName(table, counted) : table.name();
+    }
+
+    /** Returns pg_class's letter for it. */
+    String kind() {
+      return key != null ? "i" : counted != null ? "S" : "r";
     }
   }
 
@@ -73,6 +89,14 @@ final class Catalog {
       return value == null ? null : SqlPrinter.assigned(value, relation.table());
     }
 
+    Rel sequence() {
+      return new Rel(relation.table(), null, column);
+    }
+
+    Column.Identity counter() {
+      return Objects.requireNonNull(column.identity());
+    }
+
     boolean isSerial() {
       return column.identity() != null && column.identity().kind() == Column.Identity.Kind.SERIAL;
     }
@@ -103,9 +127,10 @@ final class Catalog {
   private final Supplier<Map<Long, Rel>> relations =
       Suppliers.memoize(() ->
           byOid(
-              Stream.concat(
-                  tables().stream().map(table -> new Rel(table, null)),
-                  keys().stream().map(key -> new Rel(key.table(), key))),
+              Streams.concat(
+                  tables().stream().map(table -> new Rel(table, null, null)),
+                  keys().stream().map(key -> new Rel(key.table(), key, null)),
+                  counters().stream().map(Attribute::sequence)),
               Rel::oid));
   private final Supplier<Map<Long, Constraint>> constraints =
       Suppliers.memoize(() -> byOid(Stream.concat(keyConstraints(), checks()), Constraint::oid));
@@ -121,7 +146,7 @@ final class Catalog {
 
   /** Returns the name that PostgreSQL would give a column's counter. */
   static String sequenceName(Table table, Column column) {
-    return table.name() + "_" + column.name() + "_seq";
+    return DefaultNames.sequence(table.name(), column.name());
   }
 
   Schema schema() {
@@ -168,8 +193,21 @@ final class Catalog {
         .toList();
   }
 
+  /** Returns the serial and identity columns. */
+  List<Attribute> counters() {
+    return tables().stream()
+        .flatMap(table ->
+            table.columns().stream()
+                .filter(column -> column.identity() != null)
+                .map(column ->
+                    new Attribute(
+                        new Rel(table, null, null), table.position(column.id()) + 1, column)))
+        .toList();
+  }
+
   List<Attribute> attributes() {
     return relations().stream()
+        .filter(relation -> relation.counted() == null)
         .flatMap(relation -> {
           List<Column> columns =
               relation.key() == null

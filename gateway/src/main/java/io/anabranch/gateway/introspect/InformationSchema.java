@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,15 @@ final class InformationSchema {
                   .text("constraint_type", row -> row.object().kind())
                   .fixed("is_deferrable initially_deferred", "NO")
                   .fixed("enforced", "YES"),
-          "key_column_usage", keyColumns(),
+          "key_column_usage",
+              constraintColumns(constraint -> !constraint.isCheck())
+                  .number("ordinal_position", row -> row.object().position() + 1)
+                  .number("position_in_unique_constraint", _ -> null),
+          "constraint_column_usage", constraintColumns(_ -> true),
+          "referential_constraints",
+              SystemTable.empty()
+                  .nulls(
+                      "constraint_catalog constraint_schema constraint_name unique_constraint_catalog unique_constraint_schema unique_constraint_name match_option update_rule delete_rule"),
           "views",
               SystemTable.empty().nulls("table_catalog table_schema table_name view_definition"));
 
@@ -80,7 +89,7 @@ final class InformationSchema {
         .number("numeric_precision_radix", row -> radix(type.apply(row)))
         .number("numeric_scale", row -> scale(type.apply(row)))
         .number("datetime_precision", row -> timePrecision(type.apply(row)))
-        .nulls("interval_type collation_name domain_name")
+        .nulls("interval_type interval_precision character_set_name collation_name domain_name")
         .text("udt_catalog", In::database)
         .text("udt_schema", row -> type.apply(row).isEnum() ? "public" : "pg_catalog")
         .text(
@@ -110,6 +119,14 @@ final class InformationSchema {
                 identity(row.object())
                     .map(identity -> String.valueOf(identity.increment()))
                     .orElse(null))
+        .text(
+            "identity_maximum",
+            row ->
+                identity(row.object())
+                    .map(_ -> String.valueOf(column.apply(row).largestCount()))
+                    .orElse(null))
+        .text("identity_minimum", row -> identity(row.object()).map(_ -> "1").orElse(null))
+        .fixed("identity_cycle", "NO")
         .text("is_generated", row -> column.apply(row).generated() == null ? "NEVER" : "ALWAYS")
         .text(
             "generation_expression",
@@ -117,11 +134,12 @@ final class InformationSchema {
         .fixed("is_updatable", "YES");
   }
 
-  private static SystemTable<?> keyColumns() {
+  private static SystemTable<In<KeyColumn>> constraintColumns(
+      Predicate<Catalog.Constraint> chosen) {
     SystemTable<In<KeyColumn>> view =
         view(catalog ->
             catalog.constraints().stream()
-                .filter(constraint -> !constraint.isCheck())
+                .filter(chosen)
                 .flatMap(constraint ->
                     IntStream.range(0, constraint.columnNumbers().size())
                         .mapToObj(position -> new KeyColumn(constraint, position)))
@@ -137,8 +155,7 @@ final class InformationSchema {
                     .table()
                     .columns()
                     .get(row.object().constraint().columnNumbers().get(row.object().position()) - 1)
-                    .name())
-        .number("ordinal_position", row -> row.object().position() + 1);
+                    .name());
   }
 
   private static <T> SystemTable<In<T>> view(Function<Catalog, List<T>> objects) {

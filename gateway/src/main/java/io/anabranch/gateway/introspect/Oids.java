@@ -1,5 +1,6 @@
 package io.anabranch.gateway.introspect;
 
+import com.google.common.collect.ImmutableMap;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.IndexId;
@@ -18,6 +19,20 @@ public final class Oids {
   static final long OWNER = 10;
   static final long HEAP = 2;
   static final long BTREE = 403;
+  static final long PG_CLASS = 1259;
+  static final long PG_ATTRDEF = 2604;
+
+  /** The catalogs that clients name when they look for comments and dependencies. */
+  static final ImmutableMap<String, Long> CATALOGS =
+      ImmutableMap.of(
+          "pg_class", PG_CLASS,
+          "pg_attrdef", PG_ATTRDEF,
+          "pg_type", 1247L,
+          "pg_proc", 1255L,
+          "pg_constraint", 2606L,
+          "pg_namespace", 2615L,
+          "pg_extension", 3079L);
+
   private static final long FIRST = EnumType.FIRST_OID;
 
   private Oids() {}

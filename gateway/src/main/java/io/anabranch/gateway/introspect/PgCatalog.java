@@ -1,8 +1,10 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ImmutableMap;
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.type.EnumType;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of pg_catalog, with the columns that psql, drivers and migration tools read. */
 final class PgCatalog {
@@ -45,18 +48,25 @@ final class PgCatalog {
           .put("pg_type", types())
           .put("pg_enum", labels())
           .put("pg_description", Descriptions.table())
+          .putAll(SequenceCatalogs.TABLES)
+          .put(
+              "pg_statio_all_tables",
+              new SystemTable<>(Catalog::tables)
+                  .number("relid", table -> Oids.of(table.id()))
+                  .fixed("schemaname", "public")
+                  .name("relname", Table::name))
           .put(
               "pg_namespace",
               new SystemTable<>(_ -> NAMESPACES.entrySet().asList())
                   .number("oid", Map.Entry::getKey)
-                  .text("nspname", Map.Entry::getValue)
+                  .name("nspname", Map.Entry::getValue)
                   .fixed("nspowner", Oids.OWNER)
                   .nulls("nspacl"))
           .put(
               "pg_am",
               new SystemTable<>(_ -> List.of(Oids.HEAP, Oids.BTREE))
                   .number("oid", oid -> oid)
-                  .text("amname", oid -> oid == Oids.HEAP ? "heap" : "btree"))
+                  .name("amname", oid -> oid == Oids.HEAP ? "heap" : "btree"))
           .put("pg_database", databases())
           .put("pg_roles", roles())
           .put(
@@ -75,7 +85,7 @@ final class PgCatalog {
                       .map(table -> Map.entry(table.name(), catalog.session.user()))
                       .toList())
                   .fixed("schemaname", "public")
-                  .text("tablename", Map.Entry::getKey)
+                  .name("tablename", Map.Entry::getKey)
                   .text("tableowner", Map.Entry::getValue)
                   .nulls("tablespace")
                   .fixed("hasindexes", true)
@@ -84,8 +94,8 @@ final class PgCatalog {
               "pg_indexes",
               new SystemTable<>(Catalog::keys)
                   .fixed("schemaname", "public")
-                  .text("tablename", key -> key.table().name())
-                  .text("indexname", key -> key.index().name())
+                  .name("tablename", key -> key.table().name())
+                  .name("indexname", key -> key.index().name())
                   .nulls("tablespace")
                   .text("indexdef", key -> SqlPrinter.createIndex(key.table(), key.index())))
           .putAll(absentFeatures())
@@ -96,20 +106,21 @@ final class PgCatalog {
   private static SystemTable<?> classes() {
     return new SystemTable<>(Catalog::relations)
         .number("oid", Catalog.Rel::oid)
-        .text("relname", Catalog.Rel::name)
+        .name("relname", Catalog.Rel::name)
         .fixed("relnamespace", Oids.PUBLIC)
         .fixed("relowner", Oids.OWNER)
-        .number("relam", relation -> relation.key() == null ? Oids.HEAP : Oids.BTREE)
-        .text("relkind", relation -> relation.key() == null ? "r" : "i")
-        .flag("relhasindex", relation -> relation.key() == null)
+        .number(
+            "relam",
+            relation -> relation.isTable() ? Oids.HEAP : relation.key() == null ? 0 : Oids.BTREE)
+        .text("relkind", Catalog.Rel::kind)
+        .flag("relhasindex", Catalog.Rel::isTable)
         .number(
             "relnatts",
             relation ->
                 relation.key() == null
-                    ? relation.table().columns().size()
+                    ? (relation.isTable() ? relation.table().columns().size() : 0)
                     : relation.key().attributes().size())
-        .number(
-            "relchecks", relation -> relation.key() == null ? relation.table().checks().size() : 0)
+        .number("relchecks", relation -> relation.isTable() ? relation.table().checks().size() : 0)
         .fixed("reltype reloftype reltablespace reltoastrelid relpages", 0)
         .fixed("reltuples", -1)
         .fixed("relpersistence", "p")
@@ -123,7 +134,7 @@ final class PgCatalog {
   private static SystemTable<?> attributes() {
     return new SystemTable<>(Catalog::attributes)
         .number("attrelid", attribute -> attribute.relation().oid())
-        .text("attname", attribute -> attribute.column().name())
+        .name("attname", attribute -> attribute.column().name())
         .number("atttypid", attribute -> attribute.column().type().oid())
         .number("attlen", attribute -> attribute.column().type().size())
         .number("attnum", Catalog.Attribute::number)
@@ -158,9 +169,11 @@ final class PgCatalog {
         .number("indnkeyatts", key -> key.index().parts().size())
         .flag("indisunique", key -> key.index().unique())
         .flag("indisprimary", Catalog.Key::primary)
-        .text("indkey", key -> vector(key.attributes().stream().map(key::columnNumber)))
+        .text("indkey", CatalogType.Array.INT2VECTOR, key -> vector(key.attributes().stream().map(key::columnNumber)))
+        .text("indexprs", PgCatalog::indexExpressions)
         .text(
             "indoption",
+            CatalogType.Array.INT2VECTOR,
             key ->
                 vector(
                     key.index().parts().stream()
@@ -175,20 +188,32 @@ final class PgCatalog {
         .fixed("indisclustered indisreplident indisexclusion indnullsnotdistinct", false);
   }
 
+  private static @Nullable String indexExpressions(Catalog.Key key) {
+    String expressions =
+        IntStream.range(0, key.index().parts().size())
+            .filter(part -> key.columnNumbers().get(part) == 0)
+            .mapToObj(key::part)
+            .collect(Collectors.joining(", "));
+    return expressions.isEmpty() ? null : expressions;
+  }
+
   private static SystemTable<?> constraints() {
     return new SystemTable<>(Catalog::constraints)
         .number("oid", Catalog.Constraint::oid)
-        .text("conname", Catalog.Constraint::name)
+        .name("conname", Catalog.Constraint::name)
         .fixed("connamespace", Oids.PUBLIC)
         .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
         .number("conrelid", constraint -> Oids.of(constraint.table().id()))
         .number("conindid", constraint -> constraint.isCheck() ? 0 : constraint.oid())
-        .text("conkey", constraint -> ArrayText.format(constraint.columnNumbers()))
+        .text(
+            "conkey",
+            CatalogType.Array.SMALLINTS,
+            constraint -> ArrayText.format(constraint.columnNumbers()))
         .fixed("condeferrable condeferred", false)
         .fixed("convalidated conislocal", true)
         .fixed("contypid conparentid confrelid", 0)
         .fixed("confupdtype confdeltype confmatchtype", " ")
-        .nulls("confkey");
+        .text("confkey", CatalogType.Array.SMALLINTS, _ -> null);
   }
 
   private static SystemTable<?> types() {
@@ -212,7 +237,7 @@ final class PgCatalog {
                             category(type.asType()))))
             .toList())
         .number("oid", TypeRow::oid)
-        .text("typname", TypeRow::name)
+        .name("typname", TypeRow::name)
         .number("typnamespace", type -> type.isEnum() ? Oids.PUBLIC : Oids.PG_CATALOG)
         .fixed("typowner", Oids.OWNER)
         .number("typlen", TypeRow::size)
@@ -238,7 +263,7 @@ final class PgCatalog {
             row -> Long.hashCode(row.type().id() + row.type().labels().get(row.index()).id()) >>> 1)
         .number("enumtypid", row -> row.type().oid())
         .column("enumsortorder", Type.REAL, row -> row.index() + 1f)
-        .text("enumlabel", row -> row.type().labels().get(row.index()).text());
+        .name("enumlabel", row -> row.type().labels().get(row.index()).text());
   }
 
   private static String category(Type type) {
@@ -256,7 +281,7 @@ final class PgCatalog {
   private static SystemTable<?> databases() {
     return new SystemTable<>(catalog -> catalog.session.services().databases().names())
         .number("oid", name -> name.hashCode() >>> 1)
-        .text("datname", name -> name)
+        .name("datname", name -> name)
         .fixed("datdba", Oids.OWNER)
         .fixed("encoding", 6)
         .fixed("datcollate datctype", "C")
@@ -271,7 +296,7 @@ final class PgCatalog {
   private static SystemTable<?> roles() {
     return new SystemTable<>(catalog -> List.of(catalog.session.user()))
         .fixed("oid", Oids.OWNER)
-        .text("rolname", name -> name)
+        .name("rolname", name -> name)
         .fixed("rolcanlogin rolinherit", true)
         .fixed("rolsuper rolcreaterole rolcreatedb rolreplication rolbypassrls", false)
         .fixed("rolconnlimit", -1)
@@ -283,10 +308,6 @@ final class PgCatalog {
         .put("pg_auth_members", SystemTable.empty().fixed("roleid member", 0))
         .put("pg_collation", SystemTable.empty().fixed("oid collnamespace", 0).nulls("collname"))
         .put(
-            "pg_depend",
-            SystemTable.empty()
-                .fixed("classid objid objsubid refclassid refobjid refobjsubid", 0)
-                .nulls("deptype"))
         .put(
             "pg_extension",
             SystemTable.empty().fixed("oid extnamespace", 0).nulls("extname extversion"))

@@ -18,11 +18,11 @@ import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.RelationName;
 import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** The functions of the session and of the system catalogs. */
 public final class SystemFunctions {
   private static final Map<String, SystemFunction> FUNCTIONS = new HashMap<>();
-
-  /** The number of pg_class itself, which clients name when they look for comments. */
-  private static final long PG_CLASS_OID = 1259;
 
   /** Functions that PostgreSQL has, for which "does not exist" would suggest a typing mistake. */
   private static final Pattern UNSUPPORTED =
@@ -410,8 +407,9 @@ public final class SystemFunctions {
     if (name.matches("\\d{1,10}")) {
       return Long.parseLong(name);
     }
-    if (name.equals("pg_class") || name.equals("pg_catalog.pg_class")) {
-      return PG_CLASS_OID;
+    Long ofCatalog = Oids.CATALOGS.get(name.replace("pg_catalog.", ""));
+    if (ofCatalog != null) {
+      return ofCatalog;
     }
     return relation(call).orElseThrow(() -> missingRelation(call)).oid();
   }
@@ -425,10 +423,8 @@ public final class SystemFunctions {
 
   /** Reads the first argument as a name, which may be quoted and qualified. */
   private static String relationName(SystemFunction.Call call) {
-    String written = call.text(0).replaceFirst("(?i)^(public|\"public\")\\.", "");
-    return written.matches("\".+\"")
-        ? written.substring(1, written.length() - 1).replace("\"\"", "\"")
-        : written.toLowerCase(Locale.ROOT);
+    RelationName name = Parser.parseRelation(call.text(0), call.session().databaseName());
+    return name.isPublic() ? name.name() : name.toString();
   }
 
   private static SqlException missingRelation(SystemFunction.Call call) {

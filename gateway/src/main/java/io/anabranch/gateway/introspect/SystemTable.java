@@ -1,5 +1,6 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
@@ -43,6 +44,17 @@ public final class SystemTable<T> implements Relation.Resident {
 
   SystemTable<T> text(String name, Function<T, @Nullable Object> value) {
     return column(name, Type.TEXT, value);
+  }
+
+  SystemTable<T> name(String name, Function<T, @Nullable Object> value) {
+    return text(name, CatalogType.Scalar.NAME, value);
+  }
+
+  /** Adds a column whose values are given as their text. */
+  SystemTable<T> text(String name, CatalogType type, Function<T, @Nullable Object> value) {
+    columns.add(new ResultColumn(name, Type.TEXT, null, type));
+    values.add(value);
+    return this;
   }
 
   SystemTable<T> flag(String name, Function<T, @Nullable Object> value) {

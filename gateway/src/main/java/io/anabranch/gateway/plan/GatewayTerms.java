@@ -2,8 +2,10 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.gateway.introspect.ArrayText;
@@ -22,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +85,13 @@ final class GatewayTerms {
     };
   }
 
+  static CatalogType arrayOf(Type element, @Nullable CatalogType shownAs) {
+    if (shownAs instanceof CatalogType.Array) {
+      throw SqlException.unsupported("an array of several dimensions");
+    }
+    return new CatalogType.Array(element.unlimited(), shownAs, false);
+  }
+
   private static boolean isWrittenOut(Term array) {
     return array instanceof Term.Cast cast
         ? cast.type().array() && isWrittenOut(cast.operand())
@@ -101,19 +111,16 @@ final class GatewayTerms {
       return Exprs.constant(
           Type.TEXT, binder.bind(call.arguments().getFirst()).type().unlimited().sqlName());
     }
+    if (call.name().equals("json_build_object") && names.planning.readsCatalogs) {
+      return jsonObject(call.arguments());
+    }
     SystemFunction function = SystemFunctions.find(call.name()).orElse(null);
     if (function == null) {
       return null;
     }
     if (call.arguments().size() < function.required()
         || call.arguments().size() > function.parameters().size()) {
-      throw new SqlException(
-          SqlState.UNDEFINED_FUNCTION,
-          "function "
-              + call.name()
-              + " with "
-              + call.arguments().size()
-              + " arguments does not exist");
+      throw SetFunctions.wrongArgumentCount(call);
     }
     List<Formula> arguments =
         IntStream.range(0, call.arguments().size())
@@ -125,6 +132,35 @@ final class GatewayTerms {
     return slots.computed(
         function.result(),
         execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
+  }
+
+  private Expr jsonObject(List<Term> terms) {
+    if (terms.size() % 2 != 0) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
+    }
+    List<Formula> parts = new ArrayList<>();
+    for (Term term : terms) {
+      Expr value =
+          parts.size() % 2 == 0 ? Typing.cast(binder.bind(term), Type.TEXT) : binder.bind(term);
+      parts.add(new Formula(Typing.cast(Typing.function("to_jsonb", List.of(value)), Type.TEXT)));
+    }
+    return slots.holding(
+        CatalogType.Scalar.JSON,
+        slots.computed(
+            Type.TEXT,
+            execution -> {
+              List<Object> values = Formula.evaluate(parts, execution);
+              var object = new StringJoiner(", ", "{", "}");
+              for (int i = 0; i < values.size(); i += 2) {
+                if (values.get(i) == null) {
+                  throw new SqlException(
+                      SqlState.INVALID_PARAMETER_VALUE, "argument " + (i + 1) + " cannot be null");
+                }
+                object.add(values.get(i) + " : " + values.get(i + 1));
+              }
+              return object.toString();
+            }));
   }
 
   private @Nullable Expr cast(Term.Cast cast) {
@@ -166,32 +202,43 @@ final class GatewayTerms {
     if (subquery.use() != Term.Subquery.Use.EXISTS && plan.columns().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
+    ResultColumn first = plan.columns().getFirst();
     Type type =
         switch (subquery.use()) {
           case EXISTS -> Type.BOOLEAN;
           case ARRAY -> Type.TEXT;
-          case SCALAR -> plan.types().getFirst();
+          case SCALAR -> first.type();
+        };
+    CatalogType shownAs =
+        switch (subquery.use()) {
+          case EXISTS -> null;
+          case ARRAY -> arrayOf(first.type(), first.catalogType());
+          case SCALAR -> first.catalogType();
         };
     Slots.Computation value =
         execution -> {
           try (RowSource rows = plan.rows().open(execution)) {
             return switch (subquery.use()) {
               case EXISTS -> rows.next() != null;
-              case ARRAY -> collect(rows, plan.types().getFirst(), execution);
+              case ARRAY -> collect(rows, first.type(), execution);
               case SCALAR -> only(rows);
             };
           }
         };
-    return slots.computed(
-        type,
-        inner.isCorrelated()
-            ? value
-            : execution ->
-                execution
-                    .once(
-                        value, Optional.class, () -> Optional.ofNullable(value.compute(execution)))
-                    .map(found -> found)
-                    .orElse(null));
+    return slots.holding(
+        shownAs,
+        slots.computed(
+            type,
+            inner.isCorrelated()
+                ? value
+                : execution ->
+                    execution
+                        .once(
+                            value,
+                            Optional.class,
+                            () -> Optional.ofNullable(value.compute(execution)))
+                        .map(found -> found)
+                        .orElse(null)));
   }
 
   private static @Nullable Object only(RowSource rows) {
@@ -205,12 +252,12 @@ final class GatewayTerms {
   }
 
   private static String collect(RowSource rows, Type type, Execution execution) {
-    List<@Nullable String> elements = new ArrayList<>();
+    List<Object> values = new ArrayList<>();
     rows.drain(row -> {
       execution.hold(row, "an array");
-      elements.add(text(type, row.getFirst(), execution));
+      values.add(row.getFirst());
     });
-    return ArrayText.format(elements);
+    return ArrayText.format(values, type, execution.session().settings().zone());
   }
 
   private Expr array(List<Term> terms) {
@@ -235,8 +282,11 @@ final class GatewayTerms {
     return binder.bindAs(term, Type.TEXT, "an array operation");
   }
 
-  private Expr element(Term arrayTerm, Term indexTerm, Type type) {
-    Formula array = new Formula(arrayValue(arrayTerm));
+  private Expr element(Term arrayTerm, Term indexTerm, Type otherwise) {
+    Expr whole = arrayValue(arrayTerm);
+    Type type =
+        slots.catalogType(whole) instanceof CatalogType.Array known ? known.element() : otherwise;
+    Formula array = new Formula(whole);
     Formula index = new Formula(binder.bindAs(indexTerm, Type.BIGINT, "a subscript"));
     return slots.computed(
         type,

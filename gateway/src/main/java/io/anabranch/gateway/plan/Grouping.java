@@ -3,11 +3,17 @@ package io.anabranch.gateway.plan;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Access;
+import io.anabranch.gateway.exec.CatalogType;
+import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Groups;
+import io.anabranch.gateway.exec.OrderedAggregate;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.gateway.introspect.ArrayText;
+import io.anabranch.model.expr.Accumulator;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -16,12 +22,16 @@ import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +40,14 @@ import org.jspecify.annotations.Nullable;
  * the keys, into registers.
  */
 final class Grouping implements Scope {
+  private static final String ARRAY_AGG = "array_agg";
+
   final List<Expr> keys = new ArrayList<>();
   final List<Aggregate> aggregates = new ArrayList<>();
   private final List<Expr.Parameter> keyRegisters = new ArrayList<>();
   private final List<Expr.Parameter> aggregateRegisters = new ArrayList<>();
+  private final Map<Term.Call, Expr.Parameter> orderedRegisters = new LinkedHashMap<>();
+  private final List<OrderedAggregate> ordered = new ArrayList<>();
   private final Names names;
 
   Grouping(Names names) {
@@ -41,7 +55,8 @@ final class Grouping implements Scope {
   }
 
   static boolean isAggregate(Term term) {
-    return term instanceof Term.Call call && Aggregate.isAggregate(call.name());
+    return term instanceof Term.Call call
+        && (Aggregate.isAggregate(call.name()) || call.name().equals(ARRAY_AGG));
   }
 
   @Override
@@ -57,8 +72,8 @@ final class Grouping implements Scope {
     if (call.children().stream().anyMatch(child -> child.contains(Grouping::isAggregate))) {
       throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
-    if (!call.orderBy().isEmpty()) {
-      throw SqlException.unsupported("ORDER BY inside an aggregate");
+    if (!call.orderBy().isEmpty() || call.name().equals(ARRAY_AGG)) {
+      return orderedRegisters.containsKey(call) ? orderedRegisters.get(call) : ordered(call);
     }
     List<Term> arguments = new ArrayList<>(call.arguments());
     if (call.filter() != null) {
@@ -76,8 +91,83 @@ final class Grouping implements Scope {
     return aggregateRegisters.get(aggregates.indexOf(aggregate));
   }
 
+  private Expr ordered(Term.Call call) {
+    boolean array = call.name().equals(ARRAY_AGG);
+    if (array && (names.isOnShards() || !names.planning.readsCatalogs)) {
+      throw SqlException.unsupported("array_agg, outside the system catalogs,");
+    }
+    if (names.isOnShards()) {
+      throw SqlException.unsupported("ORDER BY inside an aggregate");
+    }
+    Binder binder = names.binder();
+    Slots slots = names.planning.slots;
+    List<Expr> arguments = call.arguments().stream().map(binder::bind).toList();
+    if (!array) {
+      Aggregate plain = Aggregate.resolve(call.name(), arguments, false);
+      return ordered(
+          call,
+          Objects.requireNonNull(plain.argument()),
+          slots.register(plain.type()),
+          (values, _) -> {
+            Accumulator accumulator = plain.newAccumulator();
+            values.forEach(accumulator::add);
+            return accumulator.result();
+          });
+    }
+    if (arguments.size() != 1) {
+      throw SetFunctions.wrongArgumentCount(call);
+    }
+    Expr value = arguments.getFirst();
+    CatalogType type =
+        GatewayTerms.arrayOf(
+            value.type(), names.planning.catalogType(call.arguments().getFirst(), value));
+    return ordered(
+        call,
+        value,
+        slots.holding(type, slots.register(Type.TEXT)),
+        (values, execution) ->
+            values.isEmpty()
+                ? null
+                : ArrayText.format(values, value.type(), execution.session().settings().zone()));
+  }
+
+  private Expr ordered(
+      Term.Call call,
+      Expr value,
+      Expr.Parameter result,
+      BiFunction<List<Object>, Execution, @Nullable Object> finish) {
+    Binder binder = names.binder();
+    List<Expr> inputs = new ArrayList<>(List.of(value));
+    List<RowOrder.Key> order = new ArrayList<>();
+    for (Query.SortKey key : call.orderBy()) {
+      if (call.distinct() && !call.arguments().contains(key.value())) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+      }
+      inputs.add(binder.bind(key.value()));
+      order.add(
+          new RowOrder.Key(
+              inputs.size() - 1, inputs.getLast().type(), key.descending(), key.nullsFirst()));
+    }
+    Expr filter = call.filter() == null ? Exprs.TRUE : binder.condition(call.filter(), "FILTER");
+    ordered.add(
+        new OrderedAggregate(
+            new Formula(filter),
+            Formula.all(inputs),
+            new RowOrder(order),
+            call.distinct(),
+            finish));
+    orderedRegisters.put(call, result);
+    return result;
+  }
+
+  private List<Expr.Parameter> resultRegisters() {
+    return Stream.concat(aggregateRegisters.stream(), orderedRegisters.values().stream()).toList();
+  }
+
   void groupBy(Expr key) {
-    if (Exprs.walk(key).anyMatch(aggregateRegisters::contains)) {
+    if (Exprs.walk(key).anyMatch(resultRegisters()::contains)) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
@@ -160,9 +250,9 @@ final class Grouping implements Scope {
     List<Type> keyTypes = keys.stream().map(Expr::type).toList();
     List<Aggregate> calls = List.copyOf(aggregates);
     List<Expr.Parameter> registers =
-        Stream.concat(keyRegisters.stream(), aggregateRegisters.stream()).toList();
+        Stream.concat(keyRegisters.stream(), resultRegisters().stream()).toList();
     return execution -> {
-      Groups groups = new Groups(execution, keyTypes, calls);
+      Groups groups = new Groups(execution, keyTypes, calls, ordered);
       input.open(execution).drain(row -> add.accept(groups, row));
       return groups
           .results()

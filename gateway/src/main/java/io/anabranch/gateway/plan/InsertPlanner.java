@@ -24,11 +24,12 @@ import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT. The gateway computes each row, and the shard that owns it does the rest. */
 final class InsertPlanner {
-  private static final String TAG = "INSERT 0";
+  static final String TAG = "INSERT 0";
 
   private final Planning planning;
   private final Write.Insert insert;
@@ -37,12 +38,20 @@ final class InsertPlanner {
   private final List<Expr> defaults;
 
   InsertPlanner(Planning planning, Write.Insert insert) {
+    this(
+        planning,
+        insert,
+        planning.table(insert.table().name()),
+        column -> Defaults.of(column, planning.slots));
+  }
+
+  InsertPlanner(
+      Planning planning, Write.Insert insert, Table table, Function<Column, Expr> defaultOf) {
     this.planning = planning;
     this.insert = insert;
-    this.table = planning.table(insert.table().name());
+    this.table = table;
     this.targets = Defaults.columns(table, insert.columns());
-    this.defaults =
-        table.columns().stream().map(column -> Defaults.of(column, planning.slots)).toList();
+    this.defaults = table.columns().stream().map(defaultOf).toList();
   }
 
   /** Plans the whole rows to insert, with NULL in their generated columns. */

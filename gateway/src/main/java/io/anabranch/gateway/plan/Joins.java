@@ -53,10 +53,12 @@ final class Joins {
     from(source, false, List.of());
   }
 
-  /** Makes a function in the select list multiply the rows, as one in FROM would. */
-  void multiplyBy(Term.Call call) {
-    add(SetFunctions.planAsValue(call, names.binder()), "", true, false, List.of());
-    names.supply(call, items.getLast().registers().getFirst());
+  /** Makes the functions in the select list multiply the rows, as ones in FROM would. */
+  void multiplyBy(List<Term.Call> calls) {
+    add(SetFunctions.planAsValues(calls, names), "", true, false, List.of());
+    for (int i = 0; i < calls.size(); i++) {
+      names.supply(calls.get(i), items.getLast().registers().get(i));
+    }
   }
 
   void where(Term condition, String clause) {
@@ -120,13 +122,7 @@ final class Joins {
           add(values(values.rows()), "*VALUES*", false, optional, using);
       case Query.FromFunction function -> {
         names.planning.readsCatalogs |= function.call().name().startsWith("pg_");
-        add(
-            SetFunctions.plan(function.call(), function.alias(), names.binder())
-                .renamed(function.columnAliases()),
-            function.alias(),
-            true,
-            optional,
-            using);
+        add(SetFunctions.plan(function, names), function.alias(), true, optional, using);
       }
     }
   }
@@ -166,6 +162,12 @@ final class Joins {
     return names
         .common(name)
         .or(() -> SystemTables.find(name).map(table -> new QueryPlan(table.columns(), table)))
+        .or(() ->
+            names
+                .planning
+                .newTables
+                .apply(name)
+                .map(table -> NewTablePlanner.scan(names.planning, table)))
         .orElseThrow(() ->
             SqlException.unsupported(
                 "JOIN with table \"" + names.planning.table(name).name() + "\""));

@@ -96,7 +96,8 @@ final class Names implements Scope {
                             column.name(),
                             column.type(),
                             new ResultColumn.Origin(
-                                table.id(), column.id(), table.position(column.id()) + 1)),
+                                table.id(), column.id(), table.position(column.id()) + 1),
+                            null),
                         column.reference()))
                 .toList(),
             Set.of()));
@@ -104,7 +105,12 @@ final class Names implements Scope {
 
   /** Adds columns that are read from new registers, and returns those. */
   List<Expr.Parameter> add(String alias, List<ResultColumn> columns, Set<String> qualifiedOnly) {
-    List<Expr.Parameter> registers = planning.slots.registers(ResultColumn.types(columns));
+    List<Expr.Parameter> registers =
+        columns.stream()
+            .map(column ->
+                planning.slots.holding(
+                    column.catalogType(), planning.slots.register(column.type())))
+            .toList();
     add(
         new Range(
             alias,

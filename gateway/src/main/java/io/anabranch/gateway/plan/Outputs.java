@@ -45,7 +45,9 @@ final class Outputs {
           term instanceof Term.Name name
               ? names.find(name).map(attribute -> attribute.column().origin()).orElse(null)
               : null;
-      columns.add(new ResultColumn(output.name(), value.type(), origin));
+      columns.add(
+          new ResultColumn(
+              output.name(), value.type(), origin, names.planning.catalogType(term, value)));
       values.add(value);
     }
     if (columns.size() > Limits.RESULT_COLUMNS) {

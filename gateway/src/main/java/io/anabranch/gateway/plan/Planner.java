@@ -3,7 +3,6 @@ package io.anabranch.gateway.plan;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.Setting;
@@ -18,6 +17,7 @@ import io.anabranch.sql.syntax.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +30,17 @@ public final class Planner {
    *
    * @param arrayCapacities by array parameter, how many elements the plan must take, if more than
    *     one
+   * @param newTables finds the tables that the open transaction creates
    */
   public static Planned plan(
       Statement statement,
       List<@Nullable Type> declaredParameters,
       Map<Integer, Integer> arrayCapacities,
       Schema schema,
+      Function<RelationName, Optional<Table>> newTables,
       int shardCount) {
-    Planning planning = new Planning(schema, shardCount, declaredParameters, arrayCapacities);
+    Planning planning =
+        new Planning(schema, newTables, shardCount, declaredParameters, arrayCapacities);
     return switch (statement) {
       case Query query ->
           reading(
@@ -54,14 +57,6 @@ public final class Planner {
           throw SqlException.unsupported(
               "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
     };
-  }
-
-  /** Plans a query of the rows that an INSERT would send to the shards. */
-  public static Planned planRowsOf(
-      Write.Insert insert, List<@Nullable Type> declaredParameters, Schema schema, int shardCount) {
-    Planning planning = new Planning(schema, shardCount, declaredParameters, Map.of());
-    Relation rows = new InsertPlanner(planning, insert).rows();
-    return reading(planning, "SELECT", Outcome.ROWS_SENT, new QueryPlan(List.of(), rows));
   }
 
   /** Returns the user's table with this name, or fails as PostgreSQL does. */
@@ -105,11 +100,20 @@ public final class Planner {
         planning.namesEnums);
   }
 
-  private static WritePlan write(Planning planning, Write write) {
+  static WritePlan write(Planning planning, Write write) {
     return switch (write) {
-      case Write.Insert insert -> new InsertPlanner(planning, insert).plan();
-      case Write.Update update -> WritePlanner.update(planning, update);
-      case Write.Delete delete -> WritePlanner.delete(planning, delete);
+      case Write.Insert insert ->
+          NewTablePlanner.of(planning, insert.table())
+              .map(planner -> planner.insert(insert))
+              .orElseGet(() -> new InsertPlanner(planning, insert).plan());
+      case Write.Update update ->
+          NewTablePlanner.of(planning, update.table())
+              .map(planner -> planner.update(update))
+              .orElseGet(() -> WritePlanner.update(planning, update));
+      case Write.Delete delete ->
+          NewTablePlanner.of(planning, delete.table())
+              .map(planner -> planner.delete(delete))
+              .orElseGet(() -> WritePlanner.delete(planning, delete));
       case Write.Truncate truncate -> WritePlanner.truncate(planning, truncate);
     };
   }

@@ -2,8 +2,10 @@ package io.anabranch.gateway.plan;
 
 import com.google.common.collect.Sets;
 import io.anabranch.gateway.exec.Access;
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.ReadSet;
 import io.anabranch.gateway.exec.Slots;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
@@ -12,16 +14,23 @@ import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned. */
 final class Planning {
   final Schema schema;
+
+  /** Finds the tables that the transaction creates, which come before the schema's. */
+  final Function<RelationName, Optional<Table>> newTables;
+
   final int shardCount;
   final Slots slots;
   final Parameters parameters;
@@ -40,10 +49,12 @@ final class Planning {
 
   Planning(
       Schema schema,
+      Function<RelationName, Optional<Table>> newTables,
       int shardCount,
       List<@Nullable Type> declaredParameters,
       Map<Integer, Integer> arrayCapacities) {
     this.schema = schema;
+    this.newTables = newTables;
     this.shardCount = shardCount;
     this.slots = new Slots(declaredParameters.size());
     this.arrays = new ArrayParameters(slots, arrayCapacities);
@@ -73,6 +84,15 @@ final class Planning {
   private Optional<EnumType> findType(String name) {
     namesEnums = true;
     return schema.findType(name);
+  }
+
+  /** Returns what a bound term is to clients. A cast to text leaves no trace in the expression. */
+  @Nullable CatalogType catalogType(Term term, Expr value) {
+    return term instanceof Term.Cast(_, TypeName type)
+            && !type.array()
+            && !type.name().equals("name")
+        ? null
+        : slots.catalogType(value);
   }
 
   Table table(RelationName name) {

@@ -27,8 +27,7 @@ record QueryPlan(List<ResultColumn> columns, Relation rows) {
     }
     List<ResultColumn> renamed = new ArrayList<>(columns);
     for (int i = 0; i < names.size(); i++) {
-      renamed.set(
-          i, new ResultColumn(names.get(i), columns.get(i).type(), columns.get(i).origin()));
+      renamed.set(i, columns.get(i).withName(names.get(i)));
     }
     return new QueryPlan(renamed, rows);
   }

@@ -2,6 +2,7 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
@@ -67,7 +68,9 @@ final class QueryPlanner {
             || query.having() != null
             || resultTerms().anyMatch(term -> term.contains(Grouping::isAggregate));
     if (query.locking() != null
-        && (grouped || query.distinct() || (table == null && query.from() != null))) {
+        && (grouped
+            || query.distinct()
+            || (table == null && query.from() != null && !readsNewTable()))) {
       throw SqlException.unsupported(
           "FOR UPDATE with aggregates, GROUP BY, DISTINCT or anything but a table");
     }
@@ -120,6 +123,7 @@ final class QueryPlanner {
 
   private @Nullable Table userTable() {
     if (query.from() instanceof Query.FromTable from
+        && !readsNewTable()
         && names.common(from.name()).isEmpty()
         && SystemTables.find(from.name()).isEmpty()) {
       Table table = names.planning.table(from.name());
@@ -127,6 +131,11 @@ final class QueryPlanner {
       return table;
     }
     return null;
+  }
+
+  private boolean readsNewTable() {
+    return query.from() instanceof Query.FromTable from
+        && names.planning.newTables.apply(from.name()).isPresent();
   }
 
   private Joins joins() {
@@ -141,15 +150,13 @@ final class QueryPlanner {
     if (query.where() != null) {
       joins.where(query.where(), "WHERE");
     }
-    List<Term> calls =
-        within(term -> term instanceof Term.Call call && SetFunctions.returnsRows(call));
-    if (calls.size() > 1
-        || (!calls.isEmpty()
-            && (!query.groupBy().isEmpty() || !within(Grouping::isAggregate).isEmpty()))) {
-      throw SqlException.unsupported(
-          "a set-returning function beside another, or beside aggregates,");
+    List<Term> calls = within(SetFunctions::returnsRows);
+    if (!calls.isEmpty()) {
+      if (!query.groupBy().isEmpty() || !within(Grouping::isAggregate).isEmpty()) {
+        throw SqlException.unsupported("a set-returning function beside aggregates");
+      }
+      joins.multiplyBy(calls.stream().map(Term.Call.class::cast).toList());
     }
-    calls.forEach(call -> joins.multiplyBy((Term.Call) call));
     return joins;
   }
 
@@ -229,7 +236,9 @@ final class QueryPlanner {
                                 ? Exprs.NULL
                                 : new Expr.Constant(left.types().get(i), null),
                             new Expr.Constant(right.types().get(i), null)),
-                        "UNION")))
+                        "UNION"),
+                    null,
+                    commonCatalogType(left.columns().get(i), right.columns().get(i))))
             .toList();
     List<Relation> parts =
         Stream.of(left, right).map(part -> converted(part, ResultColumn.types(columns))).toList();
@@ -242,6 +251,10 @@ final class QueryPlanner {
     return new QueryPlan(
         columns,
         finish(both, !all, ResultColumn.types(columns), RowOrder.NONE, new Paging(null, null)));
+  }
+
+  private static @Nullable CatalogType commonCatalogType(ResultColumn left, ResultColumn right) {
+    return Objects.equals(left.catalogType(), right.catalogType()) ? left.catalogType() : null;
   }
 
   private Relation converted(QueryPlan plan, List<Type> types) {

@@ -2,6 +2,8 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.CatalogType;
+import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
@@ -9,14 +11,19 @@ import io.anabranch.gateway.introspect.ArrayText;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +36,7 @@ final class SetFunctions {
       Set.of(
           "generate_series",
           "unnest",
+          "generate_subscripts",
           "_pg_expandarray",
           "pg_get_keywords",
           "pg_partition_ancestors",
@@ -40,12 +48,30 @@ final class SetFunctions {
 
   private SetFunctions() {}
 
-  static boolean returnsRows(Term.Call call) {
-    return NAMES.contains(bareName(call));
+  static boolean returnsRows(Term term) {
+    return term instanceof Term.Call call && NAMES.contains(bareName(call));
   }
 
-  /** Plans a call in FROM. A single column takes the given name. */
-  static QueryPlan plan(Term.Call call, String name, Binder binder) {
+  static QueryPlan plan(Query.FromFunction function, Names names) {
+    QueryPlan plan = plan(function.call(), function.alias(), names);
+    return (function.ordinality() ? numbered(plan) : plan).renamed(function.columnAliases());
+  }
+
+  /** Plans the calls of a select list, which give their rows side by side. */
+  static QueryPlan planAsValues(List<Term.Call> calls, Names names) {
+    return sideBySide(calls.stream().map(call -> planAsValue(call, names)).toList());
+  }
+
+  static SqlException wrongArgumentCount(Term.Call call) {
+    return new SqlException(
+        SqlState.UNDEFINED_FUNCTION,
+        "function %s with %d arguments does not exist"
+            .formatted(call.name(), call.arguments().size()));
+  }
+
+  /** Plans a call. A single column takes the given name. */
+  private static QueryPlan plan(Term.Call call, String name, Names names) {
+    Binder binder = names.binder();
     int count = call.arguments().size();
     return switch (bareName(call)) {
       case String function when function.equals("anabranch_positions") && count == 0 ->
@@ -69,17 +95,15 @@ final class SetFunctions {
       case String function when function.equals("generate_series") && (count == 2 || count == 3) ->
           series(call, name, binder);
       case String function when function.equals("_pg_expandarray") && count == 1 ->
-          elements(
-              call,
-              name,
-              binder,
-              (element, number) -> ArrayText.format(Arrays.asList(element, number)));
-      case String function
-          when function.equals("unnest")
-              && count == 1
-              && call.arguments().getFirst() instanceof Term.Name ->
-          elements(call, name, binder, (element, _) -> element);
-      case "unnest" -> throw SqlException.unsupported("unnest, outside the system catalogs,");
+          expanded(
+              new Formula(binder.bindAs(call.arguments().getFirst(), Type.TEXT, function)), name);
+      case String function when function.equals("unnest") && count > 0 ->
+          sideBySide(
+              call.arguments().stream()
+                  .map(array -> unnest(array, count == 1 ? name : function, names))
+                  .toList());
+      case String function when function.equals("generate_subscripts") && count == 2 ->
+          subscripts(call, name, names);
       // There are no partitions and no extensions.
       case String function when function.equals("pg_partition_ancestors") && count == 1 -> {
         var _ = binder.bind(call.arguments().getFirst());
@@ -103,9 +127,7 @@ final class SetFunctions {
 
       default -> {
         if (returnsRows(call)) {
-          throw new SqlException(
-              SqlState.UNDEFINED_FUNCTION,
-              "function " + call.name() + " with " + count + " arguments does not exist");
+          throw wrongArgumentCount(call);
         }
         Formula value = new Formula(binder.bind(call));
         yield new QueryPlan(
@@ -116,8 +138,15 @@ final class SetFunctions {
   }
 
   /** Plans a call in a select list, where several columns show as one record. */
-  static QueryPlan planAsValue(Term.Call call, Binder binder) {
-    QueryPlan plan = plan(call, "", binder);
+  private static QueryPlan planAsValue(Term.Call call, Names names) {
+    if (call.arguments().stream()
+        .anyMatch(argument -> argument.contains(SetFunctions::returnsRows))) {
+      throw SqlException.unsupported("a set-returning function inside another");
+    }
+    if (bareName(call).equals("unnest") && call.arguments().size() > 1) {
+      throw wrongArgumentCount(call);
+    }
+    QueryPlan plan = plan(call, "", names);
     if (plan.columns().size() == 1) {
       return plan;
     }
@@ -191,26 +220,104 @@ final class SetFunctions {
     };
   }
 
-  /** Plans a row for each element of an array, made from the element and its number. */
-  private static QueryPlan elements(
-      Term.Call call,
-      String name,
-      Binder binder,
-      BiFunction<@Nullable String, Integer, @Nullable Object> value) {
-    Formula array = new Formula(binder.bindAs(call.arguments().getFirst(), Type.TEXT, call.name()));
+  /** Pairs the rows of several plans by their place. Those that end early give NULLs. */
+  private static QueryPlan sideBySide(List<QueryPlan> plans) {
+    if (plans.size() == 1) {
+      return plans.getFirst();
+    }
     return new QueryPlan(
-        List.of(new ResultColumn(name, Type.TEXT)),
+        plans.stream().flatMap(plan -> plan.columns().stream()).toList(),
         execution -> {
-          List<@Nullable String> elements =
-              array.evaluate(execution) instanceof String text
-                  ? ArrayText.parse(text).elements()
-                  : List.of();
-          return RowSource.of(
-              IntStream.range(0, elements.size())
-                  .mapToObj(
-                      i -> Collections.<Object>singletonList(value.apply(elements.get(i), i + 1)))
-                  .toList());
+          List<RowSource> sources =
+              plans.stream().map(plan -> plan.rows().open(execution)).toList();
+          return () -> {
+            List<Object> whole = new ArrayList<>();
+            boolean any = false;
+            for (int i = 0; i < sources.size(); i++) {
+              List<Object> row = sources.get(i).next();
+              any |= row != null;
+              whole.addAll(
+                  row == null ? Collections.nCopies(plans.get(i).columns().size(), null) : row);
+            }
+            return any ? whole : null;
+          };
         });
+  }
+
+  private static QueryPlan numbered(QueryPlan plan) {
+    return new QueryPlan(
+        Stream.concat(
+                plan.columns().stream(), Stream.of(new ResultColumn("ordinality", Type.BIGINT)))
+            .toList(),
+        execution -> {
+          var count = new AtomicLong();
+          return plan.rows()
+              .open(execution)
+              .map(row -> {
+                List<Object> longer = new ArrayList<>(row);
+                longer.add(count.incrementAndGet());
+                return longer;
+              });
+        });
+  }
+
+  private static QueryPlan unnest(Term term, String name, Names names) {
+    Expr array = catalogArray(term, "unnest", names);
+    ResultColumn column =
+        names.planning.slots.catalogType(array) instanceof CatalogType.Array type
+            ? new ResultColumn(name, type.element(), null, type.elementCatalogType())
+            : new ResultColumn(name, Type.TEXT);
+    return elements(
+        new Formula(array),
+        column,
+        (found, execution) -> found.values(column.type(), execution.session().settings().zone()));
+  }
+
+  private static QueryPlan subscripts(Term.Call call, String name, Names names) {
+    Formula array = new Formula(catalogArray(call.arguments().getFirst(), call.name(), names));
+    Formula dimension =
+        new Formula(names.binder().bindAs(call.arguments().getLast(), Type.INTEGER, call.name()));
+    return elements(
+        array,
+        new ResultColumn(name, Type.INTEGER),
+        (found, execution) ->
+            LongStream.range(
+                    0,
+                    Objects.equals(dimension.evaluate(execution), 1L) ? found.elements().size() : 0)
+                .<Object>mapToObj(i -> i + found.firstIndex())
+                .toList());
+  }
+
+  private static QueryPlan expanded(Formula array, String name) {
+    return elements(
+        array,
+        new ResultColumn(name, Type.TEXT),
+        (found, _) ->
+            IntStream.range(0, found.elements().size())
+                .<Object>mapToObj(
+                    i -> ArrayText.format(Arrays.asList(found.elements().get(i), i + 1)))
+                .toList());
+  }
+
+  private static Expr catalogArray(Term term, String function, Names names) {
+    if (!names.planning.readsCatalogs && !(term instanceof Term.Name)) {
+      throw SqlException.unsupported(function + ", outside the system catalogs,");
+    }
+    return names.binder().bindAs(term, Type.TEXT, function);
+  }
+
+  /** Plans a row for each of the values that are made from an array. */
+  private static QueryPlan elements(
+      Formula array, ResultColumn column, BiFunction<ArrayText, Execution, List<Object>> values) {
+    return new QueryPlan(
+        List.of(column),
+        execution ->
+            array.evaluate(execution) instanceof String text
+                ? RowSource.of(
+                    values.apply(ArrayText.parse(text), execution).stream()
+                        .map(Collections::singletonList)
+                        .toList())
+                : RowSource.EMPTY);
   }
 
   private static String bareName(Term.Call call) {

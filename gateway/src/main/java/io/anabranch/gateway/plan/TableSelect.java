@@ -129,7 +129,9 @@ final class TableSelect {
       return found.feeding(() -> {
         for (List<Object> candidate = found.next(); candidate != null; candidate = found.next()) {
           List<Object> key = candidate.subList(values.size(), withKey.size());
-          int shard = Sharding.shardOf(shardKeyType, key.get(shardPart), execution.shardCount());
+          int shard =
+              Sharding.shardOf(
+                  shardKeyType, key.get(shardPart), table.shardsUsed(execution.shardCount()));
           Arguments one =
               lock.arguments(execution)
                   .withKeys(List.of(codec.encode(key)))

@@ -104,7 +104,7 @@ final class WritePlanner {
     List<WritePlan> deletes =
         truncate.tables().stream()
             .map(name ->
-                delete(
+                Planner.write(
                     planning,
                     new Write.Delete(new Query.FromTable(name, name.name()), null, List.of())))
             .toList();

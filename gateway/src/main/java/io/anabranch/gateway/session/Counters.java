@@ -51,7 +51,17 @@ public final class Counters {
   public long next(DatabaseId database, Column column) {
     Column.Identity identity = Objects.requireNonNull(column.identity());
     Key key = new Key(database, column.id(), column.type());
-    long ordinal = nextOrdinal(key, identity);
+    return value(column, identity, nextOrdinal(key, identity));
+  }
+
+  /** Returns the nth value, from 0, that a counter gives if nothing is skipped. */
+  static long nthValue(DatabaseId database, Column column, int n) {
+    Column.Identity identity = Objects.requireNonNull(column.identity());
+    Key key = new Key(database, column.id(), column.type());
+    return value(column, identity, firstOrdinal(key, identity) + n);
+  }
+
+  private static long value(Column column, Column.Identity identity, long ordinal) {
     try {
       long value =
           Math.addExact(identity.start(), Math.multiplyExact(ordinal, identity.increment()));

@@ -1,13 +1,12 @@
 package io.anabranch.gateway.session;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
@@ -21,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,16 +31,14 @@ import org.jspecify.annotations.Nullable;
  * rows that it puts in its new tables.
  *
  * <p>Those rows, and whatever else the transaction wrote, are prepared once the switch is built and
- * commit exactly if it swaps. A table cannot be both written and changed, since the statements
- * would have to see each other.
+ * commit exactly if it swaps. A table that exists already cannot be both written and changed, since
+ * the statements would have to see each other.
  */
 final class PendingDdl {
   /** How much has been collected. */
-  record Mark(int statements, int seeds) {}
+  record Mark(int statements, int rows) {}
 
   private record Collected(Ddl parsed, DdlRequests.Statement sent) {}
-
-  private record Waiting(Seed seed, Settings settings) {}
 
   /** The statements so far, applied to one version of the schema. */
   private record Preview(Schema base, SchemaEditor editor) {}
@@ -53,12 +51,16 @@ final class PendingDdl {
   private final Session session;
   private long bytes;
   private final List<Collected> statements = new ArrayList<>();
-  private final List<Waiting> seeds = new ArrayList<>();
-  private final Multiset<String> seeded = HashMultiset.create();
+  private final NewTables newTables;
   private @Nullable Preview preview;
 
   PendingDdl(Session session) {
     this.session = session;
+    this.newTables = new NewTables(session);
+  }
+
+  NewTables newTables() {
+    return newTables;
   }
 
   boolean isEmpty() {
@@ -66,7 +68,7 @@ final class PendingDdl {
   }
 
   Mark mark() {
-    return new Mark(statements.size(), seeds.size());
+    return new Mark(statements.size(), newTables.mark());
   }
 
   void undoTo(Mark mark) {
@@ -74,15 +76,12 @@ final class PendingDdl {
       preview = null;
     }
     statements.subList(mark.statements(), statements.size()).clear();
-    while (seeds.size() > mark.seeds()) {
-      seeded.remove(seeds.removeLast().seed().table());
-    }
+    newTables.undoTo(mark.rows());
   }
 
   void clear() {
     statements.clear();
-    seeds.clear();
-    seeded.clear();
+    newTables.clear();
     bytes = 0;
     preview = null;
   }
@@ -94,8 +93,7 @@ final class PendingDdl {
    */
   void add(Parsed statement, Set<TableId> written) {
     if (reshaped((Ddl) statement.statement()).stream()
-        .map(RelationName::name)
-        .anyMatch(seeded::contains)) {
+        .anyMatch(name -> newTables.written().stream().anyMatch(name::standsFor))) {
       throw afterWriting();
     }
     count(statement.text().length());
@@ -104,7 +102,8 @@ final class PendingDdl {
             (Ddl) statement.statement(),
             new DdlRequests.Statement(statement.text(), session.settings().get(Setting.TIME_ZONE)));
     List<SqlNotice> notices = check(collected);
-    if (written.stream().anyMatch(Objects.requireNonNull(preview).editor()::changes)) {
+    if (written.stream().anyMatch(Objects.requireNonNull(preview).editor()::changes)
+        || !newTables.written().stream().allMatch(this::keepsItsTypes)) {
       preview = null;
       throw afterWriting();
     }
@@ -112,9 +111,15 @@ final class PendingDdl {
     statements.add(collected);
     if (statements.size() == 1
         && statement.statement() instanceof Ddl.CreateTable create
-        && !creates(create.name())) {
+        && created(create.name()).isEmpty()) {
       clear();
     }
+  }
+
+  private boolean keepsItsTypes(Table written) {
+    return created(RelationName.of(written))
+        .filter(now -> now.layout().fields().equals(written.layout().fields()))
+        .isPresent();
   }
 
   /** Returns the tables whose waiting rows would no longer mean the same after the statement. */
@@ -168,20 +173,16 @@ final class PendingDdl {
     return preview;
   }
 
-  void add(Seed seed) {
-    count(seed.bytes());
-    seeds.add(new Waiting(seed, session.settings()));
-    seeded.add(seed.table());
-  }
-
   /** Returns whether the DDL alters or drops a table. */
   boolean changes(TableId table) {
     return !isEmpty() && previewOn(session.database().schema()).editor().changes(table);
   }
 
-  /** Returns whether the name is sure to stand for a new, empty table once the DDL is applied. */
-  boolean creates(RelationName table) {
-    return previewOn(session.database().schema()).editor().creates(table);
+  /**
+   * Returns the table that the name stands for, if this DDL creates it. Its ids are provisional.
+   */
+  Optional<Table> created(RelationName table) {
+    return previewOn(session.database().schema()).editor().created(table);
   }
 
   /** Returns the newest schema, as this DDL will leave it. */
@@ -217,7 +218,7 @@ final class PendingDdl {
   }
 
   boolean hasRows() {
-    return !seeds.isEmpty();
+    return !newTables.written().isEmpty();
   }
 
   private void board(Transaction transaction, DdlRequests.Boarding boarding) {
@@ -230,9 +231,7 @@ final class PendingDdl {
     var rows =
         new FirstRows(
             session.database().schema(), change, session.services().cluster().shardCount());
-    for (Waiting waiting : seeds) {
-      session.work().withSettings(waiting.settings(), () -> rows.add(waiting.seed()));
-    }
+    newTables.written().forEach(table -> rows.add(table, newTables, session.settings().zone()));
     transaction.ride(boarding.switchId(), rows.byShard());
   }
 

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -246,14 +248,18 @@ public final class Work {
     }
   }
 
-  /** Returns whether the table will only exist once this transaction commits. */
-  public boolean creates(RelationName table) {
-    return !ddl.isEmpty() && ddl.creates(table);
+  /** Returns whether DDL waits for the commit, so that names may mean more here than elsewhere. */
+  public boolean hasDdl() {
+    return !ddl.isEmpty();
   }
 
-  public void addSeed(Seed seed) {
-    requireWritable("INSERT");
-    ddl.add(seed);
+  /** Returns the table of that name if it will only exist once this transaction commits. */
+  public Optional<Table> newTable(RelationName name) {
+    return ddl.isEmpty() ? Optional.empty() : ddl.created(name);
+  }
+
+  public NewTables newTables() {
+    return ddl.newTables();
   }
 
   /** Returns the newest schema, as this transaction's DDL will leave it. */
@@ -352,17 +358,6 @@ public final class Work {
     if (ddl.commit(rider)) {
       transaction = null;
       Objects.requireNonNull(rider).arrived();
-    }
-  }
-
-  /** Does the work of an earlier statement, under the settings that it had. */
-  void withSettings(Settings earlier, Runnable work) {
-    Settings present = current;
-    use(earlier);
-    try {
-      work.run();
-    } finally {
-      use(present);
     }
   }
 

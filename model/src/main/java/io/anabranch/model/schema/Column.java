@@ -35,6 +35,11 @@ public record Column(
     return new Expr.ColumnRef(type, id);
   }
 
+  /** Returns the last value of a serial or identity column, which is its integer type's largest. */
+  public long largestCount() {
+    return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.size());
+  }
+
   public Column withId(ColumnId newId) {
     return new Column(newId, name, type, notNull, defaultValue, generated, identity);
   }

@@ -5,8 +5,15 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** A table's definition. */
+/**
+ * A table's definition.
+ *
+ * @param namespace its schema, or null for public
+ * @param unsharded true if all its rows live on shard 0, so that any of its columns can be unique;
+ *     otherwise null
+ */
 @EncodedOnce
 public record Table(
     TableId id,
@@ -15,11 +22,35 @@ public record Table(
     PrimaryKey primaryKey,
     ColumnId shardKey,
     List<Index> indexes,
-    List<Check> checks) {
+    List<Check> checks,
+    @Nullable String namespace,
+    @Nullable Boolean unsharded) {
   public Table {
     columns = List.copyOf(columns);
     indexes = List.copyOf(indexes);
     checks = List.copyOf(checks);
+  }
+
+  public Table(
+      TableId id,
+      String name,
+      List<Column> columns,
+      PrimaryKey primaryKey,
+      ColumnId shardKey,
+      List<Index> indexes,
+      List<Check> checks) {
+    this(id, name, columns, primaryKey, shardKey, indexes, checks, null, null);
+  }
+
+  /** Returns this table in another's schema, and spread over the shards as that one is. */
+  public Table placedLike(Table other) {
+    return new Table(
+        id, name, columns, primaryKey, shardKey, indexes, checks, other.namespace, other.unsharded);
+  }
+
+  /** Returns over how many of the shards, from the first, its rows are spread. */
+  public int shardsUsed(int shardCount) {
+    return unsharded == null ? shardCount : 1;
   }
 
   /** The columns that identify a row. They include the shard key. */

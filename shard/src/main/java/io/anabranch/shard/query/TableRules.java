@@ -159,7 +159,7 @@ public final class TableRules {
     return Sharding.shardOf(
         table.columns().get(shardKeyField).type(),
         Objects.requireNonNull(codec.get(row, shardKeyField)),
-        shardCount);
+        table.shardsUsed(shardCount));
   }
 
   Index index(IndexId id) {

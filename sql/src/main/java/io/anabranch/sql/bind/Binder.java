@@ -162,7 +162,13 @@ public final class Binder {
       }
       case Term.Collate collate -> {
         Term.Collate.requireByteOrder(collate.collation());
-        yield bindOpen(collate.value());
+        Expr value = bindOpen(collate.value());
+        if (!value.type().isText() && !value.type().equals(Type.UNKNOWN)) {
+          throw new SqlException(
+              SqlState.DATATYPE_MISMATCH,
+              "collations are not supported by type " + value.type().unlimited());
+        }
+        yield value;
       }
       case Term.Default _ ->
           throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");

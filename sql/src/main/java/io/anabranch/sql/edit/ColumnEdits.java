@@ -69,7 +69,18 @@ final class ColumnEdits {
             null,
             definition.identity());
     requireCountable(column);
+    requireUsualSequence(column, definition.sequence());
     table.columns.add(column);
+  }
+
+  private void requireUsualSequence(Column column, Ddl.SequenceOptions options) {
+    String usual = DefaultNames.sequence(table.name, column.name());
+    if (options.name() != null && !options.name().name().equals(usual)) {
+      throw SqlException.unsupported("a SEQUENCE NAME other than " + usual);
+    }
+    if (options.maximum() != null && options.maximum() != column.largestCount()) {
+      throw SqlException.unsupported("a MAXVALUE other than the type's");
+    }
   }
 
   /** Gives a declared column its default or generation expression, and its first values. */

@@ -143,7 +143,7 @@ final class ConstraintEdits {
   }
 
   private void requireLocal(Index index) {
-    if (index.unique() && table.shardKey != null) {
+    if (index.unique() && table.shardKey != null && !table.unsharded) {
       ShardKeys.requireIncluded(
           table.column(table.shardKey),
           index.parts().stream().map(Index.Part::value).toList(),

@@ -12,8 +12,13 @@ import java.util.stream.Stream;
  * The names that PostgreSQL chooses for indexes and constraints, such as {@code
  * charges_status_idx}.
  */
-final class DefaultNames {
+public final class DefaultNames {
   private DefaultNames() {}
+
+  /** Returns the name of a serial or identity column's sequence. */
+  public static String sequence(String table, String column) {
+    return fit(table, column, "seq");
+  }
 
   static String choose(String table, List<String> columns, String label, Predicate<String> taken) {
     List<String> distinct = new ArrayList<>();

@@ -91,10 +91,8 @@ final class SchemaDraft {
     return table == null || table.primaryKey == null || !table.change().isEmpty();
   }
 
-  boolean creates(RelationName name) {
-    return ownerOf(name)
-        .filter(table -> table.origin == null && table.name.equals(name.name()))
-        .isPresent();
+  Optional<TableDraft> created(RelationName name) {
+    return ownerOf(name).filter(table -> table.origin == null && table.name.equals(name.name()));
   }
 
   private Optional<TableDraft> ownerOf(RelationName name) {

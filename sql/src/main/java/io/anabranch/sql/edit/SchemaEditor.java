@@ -5,6 +5,7 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
@@ -58,9 +59,12 @@ public final class SchemaEditor {
     return schema.changes(table);
   }
 
-  /** Returns whether the name now stands for a table that the statements created. */
-  public boolean creates(RelationName table) {
-    return schema.creates(table);
+  /**
+   * Returns the table that the name now stands for, if the statements created it. Its primary key
+   * has no columns if none has been added yet.
+   */
+  public Optional<Table> created(RelationName table) {
+    return schema.created(table).map(TableDraft::soFar);
   }
 
   private static Ddl ddl(Parsed parsed) {
@@ -114,13 +118,22 @@ public final class SchemaEditor {
     }
     schema.types().requireFree(create.name().name());
     TableDraft table = schema.create(create.name().name());
+    table.unsharded = ToolTables.isUnsharded(table.name);
     ColumnEdits columns = new ColumnEdits(schema, table);
     create.columns().forEach(columns::declare);
     create.columns().forEach(column -> columns.define(column, null));
     if (create.shardKey() != null) {
       table.shardKey = table.column(create.shardKey()).id();
     }
-    new ConstraintEdits(schema, table).addAll(withoutRepeats(create.constraints()));
+    ConstraintEdits constraints = new ConstraintEdits(schema, table);
+    constraints.addAll(withoutRepeats(create.constraints()));
+    ToolTables.impliedKey(table)
+        .ifPresent(key -> {
+          constraints.addAll(List.of(key));
+          schema.notice(
+              "table \"%s\" gets the primary key (%s)"
+                  .formatted(table.name, String.join(", ", key.columns())));
+        });
   }
 
   /** In CREATE TABLE, PostgreSQL leaves out an unnamed unique constraint that repeats a key. */

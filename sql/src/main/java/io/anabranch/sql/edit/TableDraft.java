@@ -12,6 +12,7 @@ import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
@@ -36,6 +37,8 @@ final class TableDraft {
   String name;
   Table.@Nullable PrimaryKey primaryKey;
   @Nullable ColumnId shardKey;
+  @Nullable String namespace;
+  boolean unsharded;
   private final TableId id;
 
   TableDraft(TableId id, String name) {
@@ -50,6 +53,8 @@ final class TableDraft {
     this.name = origin.name();
     this.primaryKey = origin.primaryKey();
     this.shardKey = origin.shardKey();
+    this.namespace = origin.namespace();
+    this.unsharded = origin.unsharded() != null;
     columns.addAll(origin.columns());
     indexes.addAll(origin.indexes());
     checks.addAll(origin.checks());
@@ -145,6 +150,20 @@ final class TableDraft {
     checks.replaceAll(check -> check.map(versions::stored));
   }
 
+  /** Returns the table as it stands, with a key of no columns if it has none yet. */
+  Table soFar() {
+    return new Table(
+        id,
+        name,
+        List.copyOf(columns),
+        primaryKey == null ? new Table.PrimaryKey(new IndexId(0), "", List.of()) : primaryKey,
+        shardKey == null ? new ColumnId(0) : shardKey,
+        List.copyOf(indexes),
+        List.copyOf(checks),
+        namespace,
+        unsharded ? true : null);
+  }
+
   SchemaChange change() {
     if (primaryKey == null || shardKey == null) {
       throw new SqlException(
@@ -153,15 +172,7 @@ final class TableDraft {
           "Table \"" + name + "\" would have none.",
           "Add a primary key in the same statement or transaction.");
     }
-    Table after =
-        new Table(
-            id,
-            name,
-            List.copyOf(columns),
-            primaryKey,
-            shardKey,
-            List.copyOf(indexes),
-            List.copyOf(checks));
+    Table after = soFar();
     return SchemaChange.join(
         List.of(
             SchemaChange.of(

@@ -4,9 +4,11 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
 import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,8 @@ final class ColumnParser {
   private @Nullable Term defaultValue;
   private @Nullable Term generated;
   private Column.@Nullable Identity identity;
+  private @Nullable RelationName sequenceName;
+  private @Nullable Long maximum;
 
   /** Makes a parser that adds the constraints it reads to the list. */
   ColumnParser(Tokens in, List<Ddl.Constraint> constraints) {
@@ -71,7 +75,13 @@ final class ColumnParser {
       attribute(name);
     }
     return new Ddl.ColumnDefinition(
-        name, type, Boolean.TRUE.equals(notNull), defaultValue, generated, identity);
+        name,
+        type,
+        Boolean.TRUE.equals(notNull),
+        defaultValue,
+        generated,
+        identity,
+        new Ddl.SequenceOptions(sequenceName, maximum));
   }
 
   /** Reads COLLATE, if it is there and asks for the order by bytes that all text has. */
@@ -153,14 +163,22 @@ final class ColumnParser {
     long increment = 1;
     if (in.accept("(")) {
       do {
-        in.refuse(
-            "MINVALUE", "MAXVALUE", "CYCLE", "CACHE", "SEQUENCE NAME", "OWNED BY", "RESTART", "AS");
+        in.refuse("CYCLE", "OWNED BY", "RESTART", "AS");
         if (in.accept("start")) {
           in.accept("with");
           start = in.integer();
         } else if (in.accept("increment")) {
           in.accept("by");
           increment = in.integer();
+        } else if (in.accept("sequence", "name")) {
+          sequenceName = in.relation();
+        } else if (in.accept("maxvalue")) {
+          maximum = in.integer();
+        } else if (in.atAny("minvalue", "cache")) {
+          String option = in.next().value().toUpperCase(Locale.ROOT);
+          if (in.integer() != 1) {
+            throw SqlException.unsupported(option + " other than 1");
+          }
         } else {
           in.expect("no");
           in.require(in.acceptAny("minvalue", "maxvalue", "cycle"));

@@ -10,9 +10,14 @@ import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** Reads CREATE, ALTER and DROP, each after its first word. */
 final class DdlParser {
+  /** The operator classes that sort text by its bytes, as every index here does. */
+  private static final Set<String> BYTE_ORDER_CLASSES =
+      Names.words("text_ops text_pattern_ops varchar_pattern_ops bpchar_pattern_ops");
+
   private final Tokens in;
   private final TermParser terms;
 
@@ -139,7 +144,11 @@ final class DdlParser {
     TermParser.checkDepth(value);
     ColumnParser.skipByteCollation(in);
     if (in.peek().isName() && !in.at("nulls")) {
-      throw SqlException.unsupported("the operator class " + in.name());
+      String operators = in.relation().name();
+      if (!BYTE_ORDER_CLASSES.contains(operators)) {
+        throw SqlException.unsupported("the operator class " + operators);
+      }
+      value = new Term.Collate(value, "C");
     }
     return new QueryParser(in).sortKey(value);
   }

@@ -1,7 +1,10 @@
 package io.anabranch.sql.parse;
 
+import com.google.common.base.Ascii;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
@@ -10,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads SQL text. What PostgreSQL has and Anabranch lacks is refused with 0A000, by name. */
 public final class Parser {
@@ -29,6 +34,9 @@ public final class Parser {
           listen load lock merge move notify prepare reassign refresh reindex revoke security
           unlisten vacuum
           """);
+
+  private static final Pattern NAME_PART =
+      Pattern.compile("\\G\\s*+(?:\"((?:[^\"]++|\"\")++)\"|([^\\s.\"]++))\\s*+(\\.|$)");
 
   private Parser() {}
 
@@ -58,6 +66,26 @@ public final class Parser {
     TypeName type = new TypeParser(in).type();
     in.require(in.at(Token.Kind.END));
     return type;
+  }
+
+  /** Reads a relation's name from a string, where it needs no quotes to be a keyword. */
+  public static RelationName parseRelation(String text, String database) {
+    List<String> parts = new ArrayList<>();
+    Matcher part = NAME_PART.matcher(text);
+    for (boolean more = true; more; more = !part.group(3).isEmpty()) {
+      if (!part.find() || parts.size() == 3) {
+        throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax");
+      }
+      String name =
+          part.group(1) == null
+              ? Ascii.toLowerCase(part.group(2))
+              : part.group(1).replace("\"\"", "\"");
+      parts.add(Names.clip(name, Names.MAX_BYTES));
+    }
+    if (parts.size() == 3 && !parts.removeFirst().equals(database)) {
+      throw SqlException.unsupported("a reference to another database");
+    }
+    return new RelationName(parts.size() == 1 ? null : parts.getFirst(), parts.getLast());
   }
 
   private static Statement statement(Tokens in) {

@@ -296,11 +296,12 @@ final class QueryParser {
 
   /** Reads the names that may follow a function in FROM. */
   private Source function(Term.Call call, String name) {
+    boolean ordinality = in.accept("with", "ordinality");
     String alias = in.at("as", "(") && in.accept("as") ? name : alias(name);
     if (in.at("(") && in.peek(2).isLabel()) {
       throw SqlException.unsupported("a list of column definitions");
     }
-    return new FromFunction(call, alias, in.optionalNames());
+    return new FromFunction(call, ordinality, alias, in.optionalNames());
   }
 
   private Source source() {
@@ -328,7 +329,7 @@ final class QueryParser {
         throw Tokens.syntaxError("window functions are not allowed in FROM");
       }
       TermParser.checkDepth(call);
-      in.refuse("WITH ORDINALITY");
+
       return function(call, name.name());
     }
     FromTable table = new FromTable(name, alias(name.name()));

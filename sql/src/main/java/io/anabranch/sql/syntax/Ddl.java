@@ -99,7 +99,11 @@ public sealed interface Ddl extends Statement {
       boolean notNull,
       @Nullable Term defaultValue,
       @Nullable Term generated,
-      Column.@Nullable Identity identity) {}
+      Column.@Nullable Identity identity,
+      SequenceOptions sequence) {}
+
+  /** What an identity column says of its sequence, which must be what it would get anyway. */
+  record SequenceOptions(@Nullable RelationName name, @Nullable Long maximum) {}
 
   /** A constraint, whose name is null when none was written. */
   sealed interface Constraint {

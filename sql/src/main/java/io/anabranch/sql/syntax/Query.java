@@ -37,8 +37,13 @@ public record Query(
   /** A table or view. The alias is its own name when none is written. */
   public record FromTable(RelationName name, String alias) implements Source {}
 
-  /** A function that returns rows. The alias is its own name when none is written. */
-  public record FromFunction(Term.Call call, String alias, List<String> columnAliases)
+  /**
+   * A function that returns rows. The alias is its own name when none is written.
+   *
+   * @param ordinality whether a last column numbers the rows
+   */
+  public record FromFunction(
+      Term.Call call, boolean ordinality, String alias, List<String> columnAliases)
       implements Source {}
 
   /** FOR UPDATE or a weaker lock, by what it does at a row that is locked already. */

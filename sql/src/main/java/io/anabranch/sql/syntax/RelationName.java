@@ -1,5 +1,7 @@
 package io.anabranch.sql.syntax;
 
+import io.anabranch.model.schema.Table;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The name of a table, a view or an index. */
@@ -7,6 +9,24 @@ public record RelationName(@Nullable String schema, String name) {
   /** Returns whether the name can stand for a user's object, all of which are in schema public. */
   public boolean isPublic() {
     return schema == null || schema.equals("public");
+  }
+
+  public static RelationName of(Table table) {
+    return new RelationName(table.namespace(), table.name());
+  }
+
+  /** Returns whether the name is in the same schema as the table. */
+  public boolean isBeside(Table table) {
+    return Objects.equals(namespace(), table.namespace());
+  }
+
+  public boolean standsFor(Table table) {
+    return name.equals(table.name()) && isBeside(table);
+  }
+
+  /** Returns the schema as a table holds it, with null for public. */
+  public @Nullable String namespace() {
+    return isPublic() ? null : schema;
   }
 
   @Override

@@ -128,51 +128,11 @@ class ClientToolsTest {
 
   @Test
   void nodePostgresWorks(@TempDir Path folder) throws Exception {
-    install("node", "client.js", folder);
+    for (String file : List.of("package.json", "client.js")) {
+      Files.copy(Program.RESOURCES.resolve("node").resolve(file), folder.resolve(file));
+    }
+    Program.npmInstall(production, folder);
     assertThat(Program.start(production, folder, "node", "client.js").succeeded()).contains("done");
-  }
-
-  @Test
-  void knexAndTypeOrmMigrateABranchWithTheirDefaults(@TempDir Path folder) throws Exception {
-    install("migrators", "migrate.js", folder);
-    cluster.ok("branch", "create", "migrated");
-    assertMigrates(folder, "migrated", 1, 1);
-    assertMigrates(folder, "migrated", 2, 1);
-
-    cluster.merge("migrated");
-    cluster.ok("record-migrations", "migrated");
-    cluster.ok("branch", "create", "later");
-    cluster.ok("branch", "wait", "later");
-    assertMigrates(folder, TestCluster.PRODUCTION, 2, 0);
-    assertMigrates(folder, "later", 2, 0);
-    cluster.ok("branch", "drop", "migrated");
-    cluster.ok("branch", "drop", "later");
-  }
-
-  private static void assertMigrates(Path folder, String database, int known, int pending)
-      throws Exception {
-    for (String tool : List.of("knex", "typeorm")) {
-      assertThat(
-              Program.start(cluster.url(database), folder, "node", "migrate.js", tool, "" + known)
-                  .succeeded())
-          .as("%s on %s", tool, database)
-          .contains(pending + " pending");
-    }
-  }
-
-  private static void install(String project, String script, Path folder) throws Exception {
-    for (String file : List.of("package.json", script)) {
-      Files.copy(Program.RESOURCES.resolve(project).resolve(file), folder.resolve(file));
-    }
-    Program.start(
-            production,
-            folder,
-            "npm",
-            "install",
-            "--ignore-scripts",
-            "--prefer-offline",
-            "--no-audit")
-        .succeeded();
   }
 
   @Test

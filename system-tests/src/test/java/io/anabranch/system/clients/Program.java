@@ -53,6 +53,20 @@ record Program(Process process, Path log) {
             .toArray(String[]::new));
   }
 
+  /** Installs the packages of a folder's package.json, and asks the registry for nothing else. */
+  static void npmInstall(URI database, Path folder) throws IOException, InterruptedException {
+    start(
+            database,
+            folder,
+            "npm",
+            "install",
+            "--ignore-scripts",
+            "--prefer-offline",
+            "--no-audit",
+            "--no-update-notifier")
+        .succeeded();
+  }
+
   String outputSoFar() throws IOException {
     return Files.readString(log);
   }

@@ -1,0 +1,154 @@
+package io.anabranch.gateway.session;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.RowSizes;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The rows of the tables that an open transaction creates. No shard has those tables before the
+ * commit, and no other session can see them, so until then the gateway holds their rows.
+ */
+public final class NewTables {
+  private static final int MOST_BYTES = 8 << 20;
+
+  /** One version of a row. It is kept after its deletion, which a savepoint may undo. */
+  public static final class Row {
+    private final Table table;
+    private final List<Object> values;
+    private final int written;
+    private int deleted = Integer.MAX_VALUE;
+
+    private Row(Table table, List<Object> values, int written) {
+      this.table = table;
+      this.values = values;
+      this.written = written;
+    }
+
+    public List<Object> values() {
+      return values;
+    }
+  }
+
+  /** What one statement does to one table. None of it shows before {@link #apply}. */
+  public final class Change {
+    private final Table table;
+    private final List<Row> added = new ArrayList<>();
+    private final List<Row> removed = new ArrayList<>();
+    private long addedBytes;
+
+    private Change(Table table) {
+      this.table = table;
+    }
+
+    public void add(List<Object> values) {
+      addedBytes += RowSizes.of(values);
+      if (bytes + addedBytes > MOST_BYTES) {
+        throw tooMany((MOST_BYTES >> 20) + " MB");
+      }
+      added.add(new Row(table, values, steps + 1));
+    }
+
+    public void remove(Row row) {
+      removed.add(row);
+    }
+
+    public void apply() {
+      steps++;
+      bytes += addedBytes;
+      removed.forEach(row -> row.deleted = steps);
+      versions.addAll(added);
+      if (!added.isEmpty()) {
+        written.put(table.name(), table);
+      }
+    }
+  }
+
+  /** A column is known by its names, since it gets its id only at the commit. */
+  private record Counter(String table, String column) {}
+
+  private final Session session;
+  private final List<Row> versions = new ArrayList<>();
+  private final Map<String, Table> written = new LinkedHashMap<>();
+  private final Multiset<Counter> drawn = HashMultiset.create();
+  private int steps;
+  private long bytes;
+
+  NewTables(Session session) {
+    this.session = session;
+  }
+
+  public List<Row> rows(Table table) {
+    return versions.stream()
+        .filter(row -> row.deleted > steps && row.table.name().equals(table.name()))
+        .toList();
+  }
+
+  public Change change(Table table) {
+    return new Change(table);
+  }
+
+  /** Returns the next value of a serial or identity column. */
+  public long next(Table table, Column column) {
+    int nth = drawn.add(new Counter(table.name(), column.name()), 1);
+    return Counters.nthValue(session.databaseId(), column, nth);
+  }
+
+  /** Moves the counters of a table that has its ids past the values that were drawn here. */
+  void advanceCounters(Table table) {
+    for (Column column : table.columns()) {
+      int count = drawn.count(new Counter(table.name(), column.name()));
+      if (count > 0 && column.identity() != null) {
+        long last = Counters.nthValue(session.databaseId(), column, count - 1);
+        session.services().counters().skipTo(session.databaseId(), column, last, true);
+      }
+    }
+  }
+
+  /** Returns the tables that were given rows, as they were then. */
+  Collection<Table> written() {
+    return written.values();
+  }
+
+  int mark() {
+    return steps;
+  }
+
+  void undoTo(int mark) {
+    if (mark == steps) {
+      return;
+    }
+    steps = mark;
+    while (!versions.isEmpty() && versions.getLast().written > mark) {
+      bytes -= RowSizes.of(versions.removeLast().values);
+    }
+    written.clear();
+    for (Row row : versions) {
+      written.put(row.table.name(), row.table);
+      if (row.deleted > mark) {
+        row.deleted = Integer.MAX_VALUE;
+      }
+    }
+  }
+
+  void clear() {
+    undoTo(0);
+    drawn.clear();
+  }
+
+  static SqlException tooMany(String limit) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "a transaction may put at most " + limit + " in the tables that it creates",
+        null,
+        "Commit the DDL first, and then load the rows.");
+  }
+}

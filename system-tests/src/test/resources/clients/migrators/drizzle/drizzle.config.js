@@ -1,0 +1,1 @@
+module.exports = { dialect: "postgresql", dbCredentials: { url: process.env.DATABASE_URL } };

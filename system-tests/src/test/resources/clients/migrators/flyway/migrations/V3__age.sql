@@ -1,0 +1,1 @@
+ALTER TABLE people ADD age int NOT NULL DEFAULT 7, ALTER name TYPE text;
