@@ -92,8 +92,10 @@ public enum SqlState {
   INVALID_CATALOG_NAME("3D000"),
   @WireTag(0xf6bfe9)
   INVALID_SCHEMA_NAME("3F000"),
-  @WireTag(0x5b7e21)
-  INVALID_NAME("42602"),
+  @WireTag(0x9c41d7)
+  RESERVED_NAME("42939"),
+  @WireTag(0x3ea85b)
+  DUPLICATE_SCHEMA("42P06"),
   @WireTag(0xd9eadb)
   SERIALIZATION_FAILURE("40001"),
   @WireTag(0x64a054)

@@ -1,6 +1,7 @@
 package io.anabranch.merge;
 
 import io.anabranch.model.change.CommentChange;
+import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
@@ -31,13 +32,16 @@ public final class ChangeScript {
   private List<MergeResult.Change> write(Schema schema, SchemaChange change) {
     List<TableScript> altered = new ArrayList<>();
     List<Table> created = new ArrayList<>();
+    List<NamespaceChange> namespaces =
+        NamespaceChange.between(schema.namespaces(), change.applyTo(schema).namespaces());
+    namespaces.stream().filter(NamespaceChange::created).forEach(this::namespace);
     var types = new TypeScript(schema, change, script);
     for (TableChange table : types.restate(change).tables()) {
       switch (table) {
         case TableChange.Dropped(Table before) ->
             script.add(
                 new MergeResult.Change(
-                    "table " + before.name(), "DROP TABLE " + Names.quote(before.name())));
+                    "table " + before.name(), "DROP TABLE " + SqlPrinter.name(before)));
         case TableChange.Altered edit -> altered.add(new TableScript(edit, script));
         case TableChange.Created(Table after) -> created.add(after);
       }
@@ -60,8 +64,16 @@ public final class ChangeScript {
         SqlPrinter.createTable(table)
             .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
     types.drop();
+    namespaces.stream().filter(each -> !each.created()).forEach(this::namespace);
     comments(change.applyTo(schema), change.comments());
     return List.copyOf(script);
+  }
+
+  private void namespace(NamespaceChange change) {
+    script.add(
+        new MergeResult.Change(
+            "schema " + change.name(),
+            (change.created() ? "CREATE SCHEMA " : "DROP SCHEMA ") + Names.quote(change.name())));
   }
 
   private void comments(Schema after, List<CommentChange> changes) {

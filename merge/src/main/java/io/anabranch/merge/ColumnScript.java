@@ -196,7 +196,7 @@ final class ColumnScript {
 
   private String using(Column column) {
     var renamed =
-        new Table(
+        before.with(
             before.id(),
             before.name(),
             List.copyOf(current.values()),

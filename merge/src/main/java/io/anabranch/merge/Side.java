@@ -104,21 +104,20 @@ record Side(
     UnaryOperator<ColumnId> newId = id -> Objects.requireNonNull(references.get(id)).column();
     UnaryOperator<Expr> follow = expr -> Exprs.substitute(expr, references);
     Table.PrimaryKey key = table.primaryKey();
-    return new Table(
-            other.id(),
-            table.name(),
-            table.columns().stream()
-                .map(column ->
-                    column
-                        .withId(newId.apply(column.id()))
-                        .withGenerated(
-                            column.generated() == null ? null : follow.apply(column.generated())))
-                .toList(),
-            new Table.PrimaryKey(key.id(), key.name(), key.columns().stream().map(newId).toList()),
-            newId.apply(table.shardKey()),
-            table.indexes().stream().map(index -> index.map(follow)).toList(),
-            table.checks().stream().map(check -> check.map(follow)).toList())
-        .placedLike(table);
+    return table.with(
+        other.id(),
+        table.name(),
+        table.columns().stream()
+            .map(column ->
+                column
+                    .withId(newId.apply(column.id()))
+                    .withGenerated(
+                        column.generated() == null ? null : follow.apply(column.generated())))
+            .toList(),
+        new Table.PrimaryKey(key.id(), key.name(), key.columns().stream().map(newId).toList()),
+        newId.apply(table.shardKey()),
+        table.indexes().stream().map(index -> index.map(follow)).toList(),
+        table.checks().stream().map(check -> check.map(follow)).toList());
   }
 
   String label() {

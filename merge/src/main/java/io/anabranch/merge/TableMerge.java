@@ -76,25 +76,20 @@ final class TableMerge {
       return Optional.empty();
     }
     Table merged =
-        new Table(
-                base.id(),
-                name,
-                List.copyOf(columns.values()),
-                key,
-                base.shardKey(),
-                rules.stream()
-                    .flatMap(rule ->
-                        rule instanceof Rule.OfIndex(Index index)
-                            ? Stream.of(index)
-                            : Stream.empty())
-                    .toList(),
-                rules.stream()
-                    .flatMap(rule ->
-                        rule instanceof Rule.OfCheck(Check check)
-                            ? Stream.of(check)
-                            : Stream.empty())
-                    .toList())
-            .placedLike(base);
+        base.with(
+            base.id(),
+            name,
+            List.copyOf(columns.values()),
+            key,
+            base.shardKey(),
+            rules.stream()
+                .flatMap(rule ->
+                    rule instanceof Rule.OfIndex(Index index) ? Stream.of(index) : Stream.empty())
+                .toList(),
+            rules.stream()
+                .flatMap(rule ->
+                    rule instanceof Rule.OfCheck(Check check) ? Stream.of(check) : Stream.empty())
+                .toList());
     BiConsumer<ColumnId, Runnable> attempt =
         (id, work) -> conflicts.attempt(() -> subject(id), work);
     Optional<SchemaChange> forProduction = new Replay(production, branch).to(merged, attempt);

@@ -31,7 +31,9 @@ final class TableScript {
       String quoted = Names.quote(rule.name());
       add(
           rule.object(before),
-          rule.isConstraint() ? alter("DROP CONSTRAINT " + quoted) : "DROP INDEX " + quoted);
+          rule.isConstraint()
+              ? alter("DROP CONSTRAINT " + quoted)
+              : "DROP INDEX " + SqlPrinter.nameBeside(before, rule.name()));
     }
   }
 
@@ -72,7 +74,7 @@ final class TableScript {
                           rule.isConstraint()
                               ? alter("RENAME CONSTRAINT " + fromTo(from, to))
                               : "ALTER INDEX "
-                                  + Names.quote(from)
+                                  + SqlPrinter.nameBeside(before, from)
                                   + " RENAME TO "
                                   + Names.quote(to))));
     }
@@ -101,7 +103,7 @@ final class TableScript {
   }
 
   private String alter(String action) {
-    return "ALTER TABLE " + Names.quote(name) + " " + action;
+    return "ALTER TABLE " + SqlPrinter.nameBeside(before, name) + " " + action;
   }
 
   private void add(String object, String sql) {

@@ -1,6 +1,7 @@
 package io.anabranch.merge;
 
 import io.anabranch.model.change.CommentChange;
+import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Merges a branch's edits with what production has changed since the same base. Objects match by
@@ -62,17 +64,19 @@ public final class ThreeWayMerge {
     if (conflicts.count() > 0) {
       return refused(conflicts);
     }
-    SchemaChange change = withComments(toMerged, ours, comments);
+    List<String> namespaces = mergeNamespaces(base, ours, theirs, merged);
+    SchemaChange change = withDefinitions(toMerged, ours, comments, namespaces);
     return new MergeResult(
         ChangeScript.of(ours, change),
         List.of(),
         Warnings.about(ofTables),
         rebuilt(change),
         change,
-        withComments(
+        withDefinitions(
             sides.branch().newTypes().then(effective(tables.forBranch.values())),
             theirs,
-            comments));
+            comments,
+            namespaces));
   }
 
   private static MergeResult refused(Conflicts conflicts) {
@@ -80,10 +84,24 @@ public final class ThreeWayMerge {
         List.of(), conflicts.all(), List.of(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
   }
 
-  private static SchemaChange withComments(
-      SchemaChange change, Schema from, Map<Long, String> comments) {
-    return change.then(
-        SchemaChange.ofDefinitions(List.of(), CommentChange.between(from.comments(), comments)));
+  /** A namespace goes if either side dropped it, unless the other has put a table in it. */
+  private static List<String> mergeNamespaces(
+      Schema base, Schema ours, Schema theirs, Schema merged) {
+    List<String> kept =
+        Stream.concat(ours.namespaces().stream(), theirs.namespaces().stream())
+            .filter(name ->
+                !base.namespaces().contains(name)
+                    || (ours.namespaces().contains(name) && theirs.namespaces().contains(name)))
+            .toList();
+    return new Schema(0, merged.tables(), null, null, kept).namespaces();
+  }
+
+  private static SchemaChange withDefinitions(
+      SchemaChange change, Schema from, Map<Long, String> comments, List<String> namespaces) {
+    return change
+        .then(
+            SchemaChange.ofDefinitions(List.of(), CommentChange.between(from.comments(), comments)))
+        .then(SchemaChange.ofNamespaces(NamespaceChange.between(from.namespaces(), namespaces)));
   }
 
   private void mergeTables() {
@@ -137,7 +155,7 @@ public final class ThreeWayMerge {
                     .isPresent())
         || !renumbered.primaryKey().columns().equals(ours.primaryKey().columns())
         || !renumbered.shardKey().equals(ours.shardKey())
-        || !renumbered.equals(renumbered.placedLike(ours))) {
+        || !renumbered.isPlacedLike(ours)) {
       throw Clash.addedTwice();
     }
     SharedSteps.requireSameRewrites(
@@ -145,15 +163,14 @@ public final class ThreeWayMerge {
         production.lineageOf(inProduction),
         Side.renumber(branch.lineageOf(onBranch), theirs, renumbered));
     Table bare =
-        new Table(
-                ours.id(),
-                ours.name(),
-                ours.columns(),
-                ours.primaryKey(),
-                ours.shardKey(),
-                List.of(),
-                List.of())
-            .placedLike(ours);
+        ours.with(
+            ours.id(),
+            ours.name(),
+            ours.columns(),
+            ours.primaryKey(),
+            ours.shardKey(),
+            List.of(),
+            List.of());
     mergeSides(Side.created(true, bare, ours, ours), Side.created(false, bare, renumbered, theirs));
   }
 

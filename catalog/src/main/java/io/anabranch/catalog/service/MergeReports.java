@@ -87,6 +87,7 @@ final class MergeReports {
                                 0,
                                 List.of(found),
                                 EnumVersions.usedBy(found).distinct().toList(),
+                                null,
                                 null)))
                     .orElse(""))
             .toList();

@@ -11,8 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 
 /**
  * Brings production's history of migrations up to date with a merged branch's, as an SQL client.
@@ -69,18 +68,19 @@ public final class HistoryCopy {
   }
 
   private Map<String, HistoryTable> tables(List<String> named) throws SQLException {
-    Set<String> present = names(production);
-    present.retainAll(names(branch));
+    Map<String, String> present = schemaByTable(production);
+    present.entrySet().retainAll(schemaByTable(branch).entrySet());
     for (String name : named) {
-      if (!present.contains(name)) {
+      if (!present.containsKey(name)) {
         throw new ApiException(
             Problem.Kind.NOT_FOUND, "table " + name + " is not in both production and the branch");
       }
     }
     Map<String, HistoryTable> tables = new LinkedHashMap<>();
-    for (String name : present) {
+    for (var found : present.entrySet()) {
+      String name = found.getKey();
       if (named.contains(name) || MigrationTables.isKnown(name)) {
-        HistoryTable table = HistoryTable.describe(production, name);
+        HistoryTable table = HistoryTable.describe(production, found.getValue(), name);
         if (named.contains(name) || !table.mayHoldOtherData()) {
           tables.put(name, table);
         }
@@ -89,14 +89,14 @@ public final class HistoryCopy {
     return tables;
   }
 
-  private static Set<String> names(Connection database) throws SQLException {
-    Set<String> names = new TreeSet<>();
+  /** A table's name is unique among all schemas. */
+  private static Map<String, String> schemaByTable(Connection database) throws SQLException {
+    Map<String, String> names = new TreeMap<>();
     try (Statement query = database.createStatement();
         ResultSet rows =
-            query.executeQuery(
-                "SELECT table_name FROM information_schema.tables WHERE table_schema = 'public'")) {
+            query.executeQuery("SELECT table_name, table_schema FROM information_schema.tables")) {
       while (rows.next()) {
-        names.add(rows.getString(1));
+        names.put(rows.getString(1), rows.getString(2));
       }
     }
     return names;

@@ -21,10 +21,12 @@ import java.util.Set;
  * The table in which a migration tool lists what it has run. Names and values are held as SQL text,
  * quoted.
  *
+ * @param prefix its schema and a dot, or nothing in public
  * @param columns those that are not generated
  * @param serial the columns that production numbers by itself
  */
-record HistoryTable(String name, List<String> columns, List<String> key, Set<String> serial) {
+record HistoryTable(
+    String prefix, String name, List<String> columns, List<String> key, Set<String> serial) {
   /** Far more than any tool's history. A larger table holds data, which a merge never carries. */
   private static final int MOST_ROWS = 100_000;
 
@@ -60,7 +62,8 @@ record HistoryTable(String name, List<String> columns, List<String> key, Set<Str
     }
   }
 
-  static HistoryTable describe(Connection production, String table) throws SQLException {
+  static HistoryTable describe(Connection production, String schema, String table)
+      throws SQLException {
 
     List<String> columns = new ArrayList<>();
     Set<String> serial = new LinkedHashSet<>();
@@ -68,7 +71,7 @@ record HistoryTable(String name, List<String> columns, List<String> key, Set<Str
         production.prepareStatement(
             "SELECT column_name, is_identity = 'YES' OR column_default LIKE 'nextval(%'"
                 + " FROM information_schema.columns"
-                + " WHERE table_schema = 'public' AND table_name = ? AND is_generated = 'NEVER'"
+                + " WHERE table_name = ? AND is_generated = 'NEVER'"
                 + " ORDER BY ordinal_position")) {
       query.setString(1, table);
       try (ResultSet rows = query.executeQuery()) {
@@ -80,12 +83,13 @@ record HistoryTable(String name, List<String> columns, List<String> key, Set<Str
         }
       }
       List<String> key = new ArrayList<>();
-      try (ResultSet rows = production.getMetaData().getPrimaryKeys(null, "public", table)) {
+      try (ResultSet rows = production.getMetaData().getPrimaryKeys(null, schema, table)) {
         while (rows.next()) {
           key.add(query.enquoteIdentifier(rows.getString("COLUMN_NAME"), true));
         }
       }
-      return new HistoryTable(query.enquoteIdentifier(table, true), columns, key, serial);
+      String prefix = schema.equals("public") ? "" : query.enquoteIdentifier(schema, true) + ".";
+      return new HistoryTable(prefix, query.enquoteIdentifier(table, true), columns, key, serial);
     }
   }
 
@@ -98,7 +102,10 @@ record HistoryTable(String name, List<String> columns, List<String> key, Set<Str
             query.executeQuery(
                 "SELECT %s FROM %s ORDER BY %s LIMIT %d"
                     .formatted(
-                        String.join(", ", columns), name, String.join(", ", key), MOST_ROWS + 1))) {
+                        String.join(", ", columns),
+                        prefix + name,
+                        String.join(", ", key),
+                        MOST_ROWS + 1))) {
       while (rows.next()) {
         Map<String, String> values = new HashMap<>();
         for (int i = 0; i < columns.size(); i++) {
@@ -147,7 +154,7 @@ record HistoryTable(String name, List<String> columns, List<String> key, Set<Str
       if (keysOnBranch.contains(row.of(key))) {
         byKey.put(row.of(key), row);
       } else {
-        statements.add("DELETE FROM " + name + " WHERE " + equalities(row, key, " AND "));
+        statements.add("DELETE FROM " + prefix + name + " WHERE " + equalities(row, key, " AND "));
       }
     }
     Set<List<String>> recorded =
@@ -193,14 +200,15 @@ record HistoryTable(String name, List<String> columns, List<String> key, Set<Str
   private String insert(Row row) {
     List<String> given = columns.stream().filter(column -> !serial.contains(column)).toList();
     return "INSERT INTO %s (%s) VALUES (%s)"
-        .formatted(name, String.join(", ", given), String.join(", ", row.of(given)));
+        .formatted(prefix + name, String.join(", ", given), String.join(", ", row.of(given)));
   }
 
   private String update(Row present, Row wanted) {
     List<String> changed =
         columns.stream().filter(column -> !present.get(column).equals(wanted.get(column))).toList();
     return "UPDATE %s SET %s WHERE %s"
-        .formatted(name, equalities(wanted, changed, ", "), equalities(present, key, " AND "));
+        .formatted(
+            prefix + name, equalities(wanted, changed, ", "), equalities(present, key, " AND "));
   }
 
   private static String equalities(Row row, List<String> columns, String separator) {

@@ -43,7 +43,7 @@ final class Reshaper {
     return described.stream()
         .map(column ->
             column.type().isEnum()
-                ? new ResultColumn(column.name(), Type.TEXT, column.origin())
+                ? new ResultColumn(column.name(), Type.TEXT, column.origin(), null)
                 : column)
         .toList();
   }

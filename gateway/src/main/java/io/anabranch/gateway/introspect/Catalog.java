@@ -44,6 +44,11 @@ final class Catalog {
           : counted != null ? sequenceName(table, counted) : table.name();
     }
 
+    /** Returns its name as a regclass prints. */
+    String printedName() {
+      return SqlPrinter.nameBeside(table, name());
+    }
+
     /** Returns pg_class's letter for it. */
     String kind() {
       return key != null ? "i" : counted != null ? "S" : "r";
@@ -81,9 +86,7 @@ final class Catalog {
     /** Returns the default or the generating expression, as pg_attrdef holds both. */
     @Nullable String definition() {
       if (isSerial()) {
-        return "nextval('"
-            + SqlPrinter.identifier(sequenceName(relation.table(), column)).replace("'", "''")
-            + "'::regclass)";
+        return "nextval('" + sequence().printedName().replace("'", "''") + "'::regclass)";
       }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
       return value == null ? null : SqlPrinter.assigned(value, relation.table());
@@ -155,6 +158,12 @@ final class Catalog {
 
   List<Table> tables() {
     return schema().tables();
+  }
+
+  List<String> namespaces() {
+    return Stream.concat(
+            Stream.of("pg_catalog", "public", "information_schema"), schema().namespaces().stream())
+        .toList();
   }
 
   List<Rel> relations() {

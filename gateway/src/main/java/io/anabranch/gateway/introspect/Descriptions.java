@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The comments, as pg_description and the functions over it give them. */
 final class Descriptions {
-  private static final Map<String, Long> CATALOGS =
-      Map.of("pg_type", 1247L, "pg_class", 1259L, "pg_constraint", 2606L);
-
   /** A comment on an object of a system catalog, or on the column with a number above 0. */
   private record Description(long oid, String catalog, long column, String text) {}
 
@@ -24,7 +21,7 @@ final class Descriptions {
   static SystemTable<?> table() {
     return new SystemTable<>(Descriptions::all)
         .number("objoid", Description::oid)
-        .number("classoid", row -> CATALOGS.get(row.catalog()))
+        .number("classoid", row -> Oids.CATALOGS.get(row.catalog()))
         .number("objsubid", Description::column)
         .text("description", Description::text);
   }

@@ -22,11 +22,11 @@ final class InformationSchema {
   static final ImmutableMap<String, SystemTable<?>> VIEWS =
       ImmutableMap.of(
           "schemata",
-              view(_ -> PgCatalog.NAMESPACES.values().asList())
+              view(Catalog::namespaces)
                   .text("catalog_name", In::database)
                   .text("schema_name", In::object),
           "tables",
-              ofTable(view(Catalog::tables), Table::name)
+              ofTable(view(Catalog::tables), table -> table)
                   .fixed("table_type", "BASE TABLE")
                   .nulls(
                       "self_referencing_column_name reference_generation user_defined_type_catalog user_defined_type_schema user_defined_type_name")
@@ -35,9 +35,7 @@ final class InformationSchema {
                   .nulls("commit_action"),
           "columns", columns(),
           "table_constraints",
-              ofTable(
-                      ofConstraint(view(Catalog::constraints), Catalog.Constraint::name),
-                      constraint -> constraint.table().name())
+              ofConstraint(view(Catalog::constraints), constraint -> constraint)
                   .text("constraint_type", row -> row.object().kind())
                   .fixed("is_deferrable initially_deferred", "NO")
                   .fixed("enforced", "YES"),
@@ -62,7 +60,7 @@ final class InformationSchema {
                 catalog.attributes().stream()
                     .filter(attribute -> attribute.relation().key() == null)
                     .toList()),
-            attribute -> attribute.relation().name());
+            attribute -> attribute.relation().table());
     Function<In<Catalog.Attribute>, Column> column = row -> row.object().column();
     Function<In<Catalog.Attribute>, Type> type = column.andThen(Column::type);
     return view.text("column_name", row -> column.apply(row).name())
@@ -144,9 +142,7 @@ final class InformationSchema {
                     IntStream.range(0, constraint.columnNumbers().size())
                         .mapToObj(position -> new KeyColumn(constraint, position)))
                 .toList());
-    return ofTable(
-            ofConstraint(view, key -> key.constraint().name()),
-            key -> key.constraint().table().name())
+    return ofConstraint(view, KeyColumn::constraint)
         .text(
             "column_name",
             row ->
@@ -165,17 +161,20 @@ final class InformationSchema {
             .toList());
   }
 
-  private static <T> SystemTable<In<T>> ofTable(SystemTable<In<T>> view, Function<T, String> name) {
+  private static <T> SystemTable<In<T>> ofTable(SystemTable<In<T>> view, Function<T, Table> table) {
     return view.text("table_catalog", In::database)
-        .fixed("table_schema", "public")
-        .text("table_name", row -> name.apply(row.object()));
+        .text("table_schema", row -> table.apply(row.object()).schemaName())
+        .text("table_name", row -> table.apply(row.object()).name());
   }
 
   private static <T> SystemTable<In<T>> ofConstraint(
-      SystemTable<In<T>> view, Function<T, String> name) {
-    return view.text("constraint_catalog", In::database)
-        .fixed("constraint_schema", "public")
-        .text("constraint_name", row -> name.apply(row.object()));
+      SystemTable<In<T>> view, Function<T, Catalog.Constraint> constraint) {
+    Function<T, Table> table = constraint.andThen(Catalog.Constraint::table);
+    return ofTable(
+        view.text("constraint_catalog", In::database)
+            .text("constraint_schema", row -> table.apply(row.object()).schemaName())
+            .text("constraint_name", row -> constraint.apply(row.object()).name()),
+        table);
   }
 
   private static Optional<Column.Identity> identity(Catalog.Attribute attribute) {

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.hash.Hashing;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.IndexId;
@@ -39,6 +40,16 @@ public final class Oids {
 
   public static long of(TableId table) {
     return FIRST + table.value();
+  }
+
+  /** A schema has no id, so its number derives from its name. */
+  static long ofNamespace(String name) {
+    return switch (name) {
+      case "public" -> PUBLIC;
+      case "pg_catalog" -> PG_CATALOG;
+      case "information_schema" -> INFORMATION_SCHEMA;
+      default -> FIRST + (Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt() >>> 2);
+    };
   }
 
   static long of(IndexId index) {

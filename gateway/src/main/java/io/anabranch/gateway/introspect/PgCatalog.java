@@ -3,8 +3,8 @@ package io.anabranch.gateway.introspect;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.session.Setting;
-import io.anabranch.model.type.EnumType;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
@@ -18,14 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of pg_catalog, with the columns that psql, drivers and migration tools read. */
 final class PgCatalog {
-  static final ImmutableMap<Long, String> NAMESPACES =
-      ImmutableMap.of(
-          Oids.PG_CATALOG,
-          "pg_catalog",
-          Oids.PUBLIC,
-          "public",
-          Oids.INFORMATION_SCHEMA,
-          "information_schema");
   static final List<Type> TYPES = Type.builtIn();
 
   /** A row of pg_type. Drivers ask for the length of type "name", which no column can have. */
@@ -53,13 +45,13 @@ final class PgCatalog {
               "pg_statio_all_tables",
               new SystemTable<>(Catalog::tables)
                   .number("relid", table -> Oids.of(table.id()))
-                  .fixed("schemaname", "public")
+                  .name("schemaname", Table::schemaName)
                   .name("relname", Table::name))
           .put(
               "pg_namespace",
-              new SystemTable<>(_ -> NAMESPACES.entrySet().asList())
-                  .number("oid", Map.Entry::getKey)
-                  .name("nspname", Map.Entry::getValue)
+              new SystemTable<>(Catalog::namespaces)
+                  .number("oid", Oids::ofNamespace)
+                  .name("nspname", name -> name)
                   .fixed("nspowner", Oids.OWNER)
                   .nulls("nspacl"))
           .put(
@@ -82,10 +74,10 @@ final class PgCatalog {
               "pg_tables",
               new SystemTable<>(catalog ->
                   catalog.tables().stream()
-                      .map(table -> Map.entry(table.name(), catalog.session.user()))
+                      .map(table -> Map.entry(table, catalog.session.user()))
                       .toList())
-                  .fixed("schemaname", "public")
-                  .name("tablename", Map.Entry::getKey)
+                  .name("schemaname", row -> row.getKey().schemaName())
+                  .name("tablename", row -> row.getKey().name())
                   .text("tableowner", Map.Entry::getValue)
                   .nulls("tablespace")
                   .fixed("hasindexes", true)
@@ -93,7 +85,7 @@ final class PgCatalog {
           .put(
               "pg_indexes",
               new SystemTable<>(Catalog::keys)
-                  .fixed("schemaname", "public")
+                  .name("schemaname", key -> key.table().schemaName())
                   .name("tablename", key -> key.table().name())
                   .name("indexname", key -> key.index().name())
                   .nulls("tablespace")
@@ -107,7 +99,7 @@ final class PgCatalog {
     return new SystemTable<>(Catalog::relations)
         .number("oid", Catalog.Rel::oid)
         .name("relname", Catalog.Rel::name)
-        .fixed("relnamespace", Oids.PUBLIC)
+        .number("relnamespace", relation -> Oids.ofNamespace(relation.table().schemaName()))
         .fixed("relowner", Oids.OWNER)
         .number(
             "relam",
@@ -169,7 +161,10 @@ final class PgCatalog {
         .number("indnkeyatts", key -> key.index().parts().size())
         .flag("indisunique", key -> key.index().unique())
         .flag("indisprimary", Catalog.Key::primary)
-        .text("indkey", CatalogType.Array.INT2VECTOR, key -> vector(key.attributes().stream().map(key::columnNumber)))
+        .text(
+            "indkey",
+            CatalogType.Array.INT2VECTOR,
+            key -> vector(key.attributes().stream().map(key::columnNumber)))
         .text("indexprs", PgCatalog::indexExpressions)
         .text(
             "indoption",
@@ -201,7 +196,7 @@ final class PgCatalog {
     return new SystemTable<>(Catalog::constraints)
         .number("oid", Catalog.Constraint::oid)
         .name("conname", Catalog.Constraint::name)
-        .fixed("connamespace", Oids.PUBLIC)
+        .number("connamespace", constraint -> Oids.ofNamespace(constraint.table().schemaName()))
         .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
         .number("conrelid", constraint -> Oids.of(constraint.table().id()))
         .number("conindid", constraint -> constraint.isCheck() ? 0 : constraint.oid())
@@ -307,7 +302,6 @@ final class PgCatalog {
     return ImmutableMap.<String, SystemTable<?>>builder()
         .put("pg_auth_members", SystemTable.empty().fixed("roleid member", 0))
         .put("pg_collation", SystemTable.empty().fixed("oid collnamespace", 0).nulls("collname"))
-        .put(
         .put(
             "pg_extension",
             SystemTable.empty().fixed("oid extnamespace", 0).nulls("extname extversion"))

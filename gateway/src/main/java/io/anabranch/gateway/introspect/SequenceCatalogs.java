@@ -26,7 +26,7 @@ final class SequenceCatalogs {
               .fixed("seqcycle", false),
           "pg_sequences",
           new SystemTable<>(Catalog::counters)
-              .fixed("schemaname", "public")
+              .name("schemaname", counted -> counted.relation().table().schemaName())
               .name("sequencename", counted -> counted.sequence().name())
               .text("data_type", counted -> counted.column().type().sqlName())
               .column("start_value", Type.BIGINT, counted -> counted.counter().start())

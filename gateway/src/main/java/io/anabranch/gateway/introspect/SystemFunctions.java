@@ -185,7 +185,7 @@ public final class SystemFunctions {
           Column column = table.column(call.text(1));
           return column.identity() == null
               ? null
-              : "public." + SqlPrinter.identifier(Catalog.sequenceName(table, column));
+              : SqlPrinter.qualified(table, Catalog.sequenceName(table, column));
         });
     define(
         "setval",
@@ -196,16 +196,8 @@ public final class SystemFunctions {
           Session session = call.session();
           session.work().requireWritable("setval()");
           session.work().requireNoDdl();
-          String name = relationName(call);
           Column column =
-              call.catalog().tables().stream()
-                  .flatMap(table ->
-                      table.columns().stream()
-                          .filter(candidate ->
-                              candidate.identity() != null
-                                  && Catalog.sequenceName(table, candidate).equals(name)))
-                  .findFirst()
-                  .orElseThrow(() -> missingRelation(call));
+              relation(call).map(Catalog.Rel::counted).orElseThrow(() -> missingRelation(call));
           session
               .services()
               .counters()
@@ -218,12 +210,17 @@ public final class SystemFunctions {
   private static void defineCatalogFunctions() {
     define("pg_get_userbyid", TEXT, List.of(BIGINT), 1, call -> call.session().user());
     define("pg_encoding_to_char", TEXT, List.of(BIGINT), 1, _ -> "UTF8");
+    define("pg_type_is_visible pg_function_is_visible", BOOLEAN, List.of(BIGINT), 1, _ -> true);
     define(
-        "pg_table_is_visible pg_type_is_visible pg_function_is_visible",
+        "pg_table_is_visible",
         BOOLEAN,
         List.of(BIGINT),
         1,
-        _ -> true);
+        call ->
+            call.catalog()
+                .relation(call.number(0))
+                .map(relation -> relation.table().namespace())
+                .isEmpty());
     define("pg_is_other_temp_schema", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
     define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
@@ -278,16 +275,20 @@ public final class SystemFunctions {
         TEXT,
         List.of(BIGINT),
         1,
-        call -> PgCatalog.NAMESPACES.get(call.number(0)));
+        call ->
+            call.catalog().namespaces().stream()
+                .filter(name -> Oids.ofNamespace(name) == call.number(0))
+                .findFirst()
+                .orElse(null));
     define(
         "regnamespacein",
         BIGINT,
         List.of(TEXT),
         1,
         call ->
-            PgCatalog.NAMESPACES.entrySet().stream()
-                .filter(entry -> entry.getValue().equals(call.text(0)))
-                .map(Map.Entry::getKey)
+            call.catalog().namespaces().stream()
+                .filter(call.text(0)::equals)
+                .map(Oids::ofNamespace)
                 .findFirst()
                 .orElseThrow(() ->
                     new SqlException(
@@ -301,7 +302,7 @@ public final class SystemFunctions {
         call ->
             call.catalog()
                 .relation(call.number(0))
-                .map(relation -> SqlPrinter.identifier(relation.name()))
+                .map(Catalog.Rel::printedName)
                 .orElse(String.valueOf(call.number(0))));
     define("regclassin", BIGINT, List.of(TEXT), 1, SystemFunctions::relationOid);
     define(
@@ -309,8 +310,7 @@ public final class SystemFunctions {
         TEXT,
         List.of(TEXT),
         1,
-        call ->
-            relation(call).map(relation -> SqlPrinter.identifier(relation.name())).orElse(null));
+        call -> relation(call).map(Catalog.Rel::printedName).orElse(null));
     define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
   }
 
@@ -414,17 +414,13 @@ public final class SystemFunctions {
     return relation(call).orElseThrow(() -> missingRelation(call)).oid();
   }
 
-  private static Optional<Catalog.Rel> relation(SystemFunction.Call call) {
-    String name = relationName(call);
-    return call.catalog().relations().stream()
-        .filter(relation -> relation.name().equals(name))
-        .findFirst();
-  }
-
   /** Reads the first argument as a name, which may be quoted and qualified. */
-  private static String relationName(SystemFunction.Call call) {
+  private static Optional<Catalog.Rel> relation(SystemFunction.Call call) {
     RelationName name = Parser.parseRelation(call.text(0), call.session().databaseName());
-    return name.isPublic() ? name.name() : name.toString();
+    return call.catalog().relations().stream()
+        .filter(relation -> relation.name().equals(name.name()))
+        .filter(relation -> Objects.equals(relation.table().namespace(), name.namespace()))
+        .findFirst();
   }
 
   private static SqlException missingRelation(SystemFunction.Call call) {

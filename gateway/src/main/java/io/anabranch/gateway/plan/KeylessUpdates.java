@@ -69,7 +69,7 @@ final class KeylessUpdates {
                         SqlPrinter.identifier(table.column(fill.column()).name()),
                         table.column(fill.column()).type().sqlName(),
                         SqlPrinter.assigned(bound(fill.value(), execution), table)))
-            .collect(joining(", ", "ALTER TABLE " + SqlPrinter.identifier(table.name()) + " ", ""));
+            .collect(joining(", ", "ALTER TABLE " + SqlPrinter.name(table) + " ", ""));
     return sql.length() <= MOST_CHARACTERS ? sql : null;
   }
 

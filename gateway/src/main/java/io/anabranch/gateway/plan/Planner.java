@@ -61,7 +61,9 @@ public final class Planner {
 
   /** Returns the user's table with this name, or fails as PostgreSQL does. */
   public static Table table(Schema schema, RelationName name) {
-    return (name.isPublic() ? schema.findTable(name.name()) : Optional.<Table>empty())
+    return schema
+        .findTable(name.name())
+        .filter(name::standsFor)
         .orElseThrow(() ->
             "pg_catalog".equals(name.schema())
                     || "information_schema".equals(name.schema())

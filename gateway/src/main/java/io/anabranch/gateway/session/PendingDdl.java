@@ -185,6 +185,12 @@ final class PendingDdl {
     return previewOn(session.database().schema()).editor().created(table);
   }
 
+  boolean hasNamespace(String name) {
+    return isEmpty()
+        ? session.database().refreshSchema().namespaces().contains(name)
+        : previewOn(session.database().schema()).editor().hasNamespace(name);
+  }
+
   /** Returns the newest schema, as this DDL will leave it. */
   Schema preview() {
     Schema schema = session.database().refreshSchema();

@@ -233,6 +233,7 @@ public final class Work {
   /** Applies DDL that is alone in its transaction, and collects any other. */
   public void addDdl(Parsed statement, boolean alone) {
     requireWritable(((Ddl) statement.statement()).tag());
+    SearchPath.requireHonoured((Ddl) statement.statement(), session, ddl::hasNamespace);
 
     if (alone) {
       session

@@ -85,7 +85,7 @@ public final class EnumVersions {
   }
 
   public Table table(Table table) {
-    return new Table(
+    return table.with(
         table.id(),
         table.name(),
         table.columns().stream().map(this::column).toList(),

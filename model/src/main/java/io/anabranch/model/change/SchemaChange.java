@@ -29,7 +29,8 @@ public record SchemaChange(
     List<TableChange> tables,
     @Nullable Map<TableId, ColumnLineage> lineages,
     @Nullable List<TypeChange> types,
-    @Nullable List<CommentChange> comments) {
+    @Nullable List<CommentChange> comments,
+    @Nullable List<NamespaceChange> namespaces) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
 
   public SchemaChange {
@@ -37,10 +38,11 @@ public record SchemaChange(
     lineages = lineages == null || lineages.isEmpty() ? null : Map.copyOf(lineages);
     types = (types == null || types.isEmpty()) ? null : List.copyOf(types);
     comments = (comments == null || comments.isEmpty()) ? null : List.copyOf(comments);
+    namespaces = (namespaces == null || namespaces.isEmpty()) ? null : List.copyOf(namespaces);
   }
 
   public SchemaChange(List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
-    this(tables, lineages, null, null);
+    this(tables, lineages, null, null, null);
   }
 
   public SchemaChange(List<TableChange> tables) {
@@ -57,18 +59,30 @@ public record SchemaChange(
     return comments == null ? List.of() : comments;
   }
 
-  /** Returns a change of types and comments alone. */
-  public static SchemaChange ofDefinitions(List<TypeChange> types, List<CommentChange> comments) {
-    return new SchemaChange(List.of(), null, types, comments);
+  @Override
+  public List<NamespaceChange> namespaces() {
+    return namespaces == null ? List.of() : namespaces;
   }
 
-  /** Returns what takes back this change's types and comments. */
+  public static SchemaChange ofNamespaces(List<NamespaceChange> namespaces) {
+    return new SchemaChange(List.of(), null, null, null, namespaces);
+  }
+
+  /** Returns a change of types and comments alone. */
+  public static SchemaChange ofDefinitions(List<TypeChange> types, List<CommentChange> comments) {
+    return new SchemaChange(List.of(), null, types, comments, null);
+  }
+
+  /** Returns what takes back this change's types, comments and namespaces. */
   public SchemaChange definitionsReversed() {
-    return ofDefinitions(
+    return new SchemaChange(
+        List.of(),
+        null,
         types().stream().map(type -> new TypeChange(type.after(), type.before())).toList(),
         comments().stream()
             .map(comment -> new CommentChange(comment.object(), comment.after(), comment.before()))
-            .toList());
+            .toList(),
+        namespaces().stream().map(NamespaceChange::reversed).toList());
   }
 
   /** Returns the change of one table. */
@@ -92,7 +106,8 @@ public record SchemaChange(
         tables,
         lineages,
         TypeChange.net(parts.stream().flatMap(part -> part.types().stream())),
-        CommentChange.net(parts.stream().flatMap(part -> part.comments().stream())));
+        CommentChange.net(parts.stream().flatMap(part -> part.comments().stream())),
+        NamespaceChange.net(parts.stream().flatMap(part -> part.namespaces().stream())));
   }
 
   /** Returns the steps behind one of this change's tables, as far as they are known. */
@@ -118,10 +133,7 @@ public record SchemaChange(
     return Optional.ofNullable(lineages).map(known -> known.get(table.id()));
   }
 
-  /**
-   * Returns this change for each of its tables alone, in their order. Types and comments are left
-   * out.
-   */
+  /** Returns this change for each of its tables alone, in their order. All else is left out. */
   public SequencedMap<TableId, SchemaChange> byTable() {
     SequencedMap<TableId, SchemaChange> parts = new LinkedHashMap<>();
     for (TableChange table : tables) {
@@ -135,7 +147,7 @@ public record SchemaChange(
   }
 
   public boolean isEmpty() {
-    return tables.isEmpty() && types == null && comments == null;
+    return tables.isEmpty() && types == null && comments == null && namespaces == null;
   }
 
   public Optional<TableChange> find(TableId id) {
@@ -170,7 +182,19 @@ public record SchemaChange(
         schema.version() + 1,
         List.copyOf(result.values()),
         typesAfter(schema),
-        commentsAfter(schema));
+        commentsAfter(schema),
+        namespacesAfter(schema));
+  }
+
+  private List<String> namespacesAfter(Schema schema) {
+    List<String> result = new ArrayList<>(schema.namespaces());
+    for (NamespaceChange change : namespaces()) {
+      result.remove(change.name());
+      if (change.created()) {
+        result.add(change.name());
+      }
+    }
+    return result;
   }
 
   private List<EnumType> typesAfter(Schema schema) {
@@ -195,9 +219,13 @@ public record SchemaChange(
     Map<TableId, SchemaChange> net = byTable();
     next.byTable().forEach((table, change) -> net.merge(table, change, SchemaChange::thenOnTable));
     List<SchemaChange> parts = new ArrayList<>(net.values());
-    parts.add(ofDefinitions(types(), comments()));
-    parts.add(ofDefinitions(next.types(), next.comments()));
+    parts.add(withoutTables());
+    parts.add(next.withoutTables());
     return join(parts);
+  }
+
+  private SchemaChange withoutTables() {
+    return new SchemaChange(List.of(), null, types, comments, namespaces);
   }
 
   private SchemaChange thenOnTable(SchemaChange next) {

@@ -8,19 +8,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The tables and types of one database. The version rises by one with each schema switch.
  *
  * @param comments by the id of their {@link SchemaObject}
+ * @param namespaces what SQL calls schemas, apart from public. One that holds a table is always
+ *     among them
  */
 @EncodedOnce
 public record Schema(
     long version,
     List<Table> tables,
     @Nullable List<EnumType> types,
-    @Nullable Map<Long, String> comments) {
+    @Nullable Map<Long, String> comments,
+    @Nullable List<String> namespaces) {
   public static final Schema EMPTY = new Schema(0, List.of());
 
   public Schema {
@@ -30,10 +34,23 @@ public record Schema(
             ? null
             : types.stream().sorted(Comparator.comparingLong(EnumType::id)).toList();
     comments = (comments == null || comments.isEmpty()) ? null : Map.copyOf(comments);
+    List<String> all =
+        Stream.concat(
+                Stream.ofNullable(namespaces).flatMap(List::stream),
+                tables.stream().flatMap(table -> Stream.ofNullable(table.namespace())))
+            .distinct()
+            .sorted()
+            .toList();
+    namespaces = all.isEmpty() ? null : all;
   }
 
   public Schema(long version, List<Table> tables) {
-    this(version, tables, null, null);
+    this(version, tables, null, null, null);
+  }
+
+  @Override
+  public List<String> namespaces() {
+    return namespaces == null ? List.of() : namespaces;
   }
 
   @Override
@@ -75,6 +92,6 @@ public record Schema(
   }
 
   public Schema withVersion(long newVersion) {
-    return new Schema(newVersion, tables, types, comments);
+    return new Schema(newVersion, tables, types, comments, namespaces);
   }
 }

@@ -4,13 +4,14 @@ import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition.
  *
- * @param namespace its schema, or null for public
+ * @param namespace its schema, or null for public. Its name is unique among all schemas
  * @param unsharded true if all its rows live on shard 0, so that any of its columns can be unique;
  *     otherwise null
  */
@@ -31,21 +32,33 @@ public record Table(
     checks = List.copyOf(checks);
   }
 
-  public Table(
-      TableId id,
-      String name,
-      List<Column> columns,
-      PrimaryKey primaryKey,
-      ColumnId shardKey,
-      List<Index> indexes,
-      List<Check> checks) {
-    this(id, name, columns, primaryKey, shardKey, indexes, checks, null, null);
+  /** Returns a table with the same schema and spread over the shards, and otherwise as given. */
+  public Table with(
+      TableId newId,
+      String newName,
+      List<Column> newColumns,
+      PrimaryKey newKey,
+      ColumnId newShardKey,
+      List<Index> newIndexes,
+      List<Check> newChecks) {
+    return new Table(
+        newId,
+        newName,
+        newColumns,
+        newKey,
+        newShardKey,
+        newIndexes,
+        newChecks,
+        namespace,
+        unsharded);
   }
 
-  /** Returns this table in another's schema, and spread over the shards as that one is. */
-  public Table placedLike(Table other) {
-    return new Table(
-        id, name, columns, primaryKey, shardKey, indexes, checks, other.namespace, other.unsharded);
+  public String schemaName() {
+    return namespace == null ? "public" : namespace;
+  }
+
+  public boolean isPlacedLike(Table other) {
+    return Objects.equals(namespace, other.namespace) && Objects.equals(unsharded, other.unsharded);
   }
 
   /** Returns over how many of the shards, from the first, its rows are spread. */

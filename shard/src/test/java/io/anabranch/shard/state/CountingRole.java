@@ -36,7 +36,9 @@ public final class CountingRole implements ShardRole, Database {
           new Table.PrimaryKey(new IndexId(3), "t_pkey", List.of(KEY)),
           KEY,
           List.of(),
-          List.of());
+          List.of(),
+          null,
+          null);
 
   long position;
   long version;

@@ -116,7 +116,7 @@ final class ConstraintEdits {
             : DefaultNames.choose(
                 table.name, both(partNames, create.included()), "idx", schema::hasRelation);
     List<Expr> included = included(create.included());
-    if (schema.claim(name, create.ifNotExists())) {
+    if (schema.claim(table.namespace, name, create.ifNotExists())) {
       add(
           new Index(
               new IndexId(schema.newId()),
@@ -187,7 +187,7 @@ final class ConstraintEdits {
   }
 
   void renameIndex(String name, String newName) {
-    schema.claim(newName, false);
+    schema.claim(table.namespace, newName, false);
     if (table.hasConstraint(name)) {
       requireFree(newName);
     }
@@ -218,7 +218,7 @@ final class ConstraintEdits {
                 columns,
                 label,
                 each -> schema.hasRelation(each) || schema.hasConstraint(each));
-    schema.claim(name, false);
+    schema.claim(table.namespace, name, false);
     requireFree(name);
     return name;
   }

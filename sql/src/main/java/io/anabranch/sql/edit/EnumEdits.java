@@ -36,7 +36,10 @@ final class EnumEdits {
   }
 
   void create(Ddl.CreateType create) {
-    SchemaDraft.requirePublic(create.name());
+    schema.requireNamespace(create.name());
+    if (!create.name().isPublic()) {
+      throw SqlException.unsupported("a type outside schema public");
+    }
     String name = create.name().name();
     if (create.unlessExists() && isTaken(name)) {
       return;
@@ -115,7 +118,7 @@ final class EnumEdits {
 
   /** Returns the enum that a statement names, or fails as PostgreSQL does. */
   EnumType type(RelationName name) {
-    SchemaDraft.requirePublic(name);
+    schema.requireNamespace(name);
     return find(name)
         .orElseThrow(() ->
             (isTable(name.name()) || (name.schema() == null && Type.isBuiltIn(name.name())))

@@ -3,17 +3,22 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A schema while it is edited: its tables, and the one namespace that they share with indexes. */
 final class SchemaDraft {
@@ -23,13 +28,22 @@ final class SchemaDraft {
   private final List<SqlNotice> notices = new ArrayList<>();
   private final TypeDrafts types;
   private final CommentDrafts comments;
+  private final List<String> namespacesBefore;
+  private final Set<String> namespaces;
   private EditContext context;
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
     this.types = new TypeDrafts(base.types());
     this.comments = new CommentDrafts(base);
+    this.namespacesBefore = base.namespaces();
+    this.namespaces = new HashSet<>(namespacesBefore);
     base.tables().forEach(table -> add(new TableDraft(table)));
+  }
+
+  /** Returns the SQL schemas other than public, to be edited in place. */
+  Set<String> namespaces() {
+    return namespaces;
   }
 
   TypeDrafts types() {
@@ -80,6 +94,8 @@ final class SchemaDraft {
             Stream.concat(
                     Stream.of(
                         new SchemaChange(dropped),
+                        SchemaChange.ofNamespaces(
+                            NamespaceChange.between(namespacesBefore, namespaces)),
                         SchemaChange.ofDefinitions(types.changes(), List.of())),
                     tables.values().stream().map(TableDraft::change))
                 .toList()));
@@ -96,7 +112,9 @@ final class SchemaDraft {
   }
 
   private Optional<TableDraft> ownerOf(RelationName name) {
-    return name.isPublic() ? names.ownerOf(name.name()) : Optional.empty();
+    return names
+        .ownerOf(name.name())
+        .filter(table -> Objects.equals(table.namespace, name.namespace()));
   }
 
   /** Finds a table. It is absent, with a notice, only under IF EXISTS. */
@@ -128,11 +146,11 @@ final class SchemaDraft {
   }
 
   private void missing(RelationName name, String kind, boolean ifExists, SqlException error) {
-    if (name.isPublic() && hasRelation(name.name())) {
+    if (ownerOf(name).isPresent()) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not " + kind);
     }
     if (!ifExists) {
-      requirePublic(name);
+      requireNamespace(name);
     }
     skipOrThrow(ifExists, error);
   }
@@ -141,8 +159,11 @@ final class SchemaDraft {
    * Returns whether a name is free for a new table or index. It is taken, with a notice, only under
    * IF NOT EXISTS.
    */
-  boolean claim(String name, boolean ifNotExists) {
+  boolean claim(@Nullable String namespace, String name, boolean ifNotExists) {
     boolean taken = hasRelation(name);
+    if (taken && ownerOf(new RelationName(namespace, name)).isEmpty()) {
+      throw SqlException.unsupported("using the name \"" + name + "\" in two schemas");
+    }
     if (taken) {
       skipOrThrow(
           ifNotExists,
@@ -167,6 +188,7 @@ final class SchemaDraft {
     // PostgreSQL gives a code only to what exists already.
     boolean exists =
         error.state() == SqlState.DUPLICATE_TABLE
+            || error.state() == SqlState.DUPLICATE_SCHEMA
             || error.state() == SqlState.DUPLICATE_COLUMN
             || error.state() == SqlState.DUPLICATE_OBJECT;
     notices.add(
@@ -185,13 +207,10 @@ final class SchemaDraft {
     return taken;
   }
 
-  static void requirePublic(RelationName name) {
-    if (!name.isPublic()) {
-      throw new SqlException(
-          SqlState.INVALID_SCHEMA_NAME,
-          "schema \"" + name.schema() + "\" does not exist",
-          null,
-          "Every table is in schema public.");
+  void requireNamespace(RelationName name) {
+    String namespace = name.namespace();
+    if (namespace != null && !namespaces.contains(namespace)) {
+      throw NamespaceEdits.missing(namespace);
     }
   }
 }

@@ -67,6 +67,10 @@ public final class SchemaEditor {
     return schema.created(table).map(TableDraft::soFar);
   }
 
+  public boolean hasNamespace(String name) {
+    return schema.namespaces().contains(name);
+  }
+
   private static Ddl ddl(Parsed parsed) {
     if (parsed.statement() instanceof Ddl ddl) {
       return ddl;
@@ -84,6 +88,8 @@ public final class SchemaEditor {
       case Ddl.DropType drop -> new EnumEdits(schema).drop(drop);
       case Ddl.Comment comment ->
           schema.comments().put(new CommentTargets(schema).idOf(comment), comment.text());
+      case Ddl.CreateSchema create -> new NamespaceEdits(schema).create(create);
+      case Ddl.DropSchema drop -> new NamespaceEdits(schema).drop(drop);
       case Ddl.DropTable drop ->
           drop.names().forEach(name -> schema.table(name, drop.ifExists()).ifPresent(schema::drop));
       case Ddl.AlterTable alter ->
@@ -112,12 +118,13 @@ public final class SchemaEditor {
   }
 
   private void createTable(Ddl.CreateTable create) {
-    SchemaDraft.requirePublic(create.name());
-    if (!schema.claim(create.name().name(), create.ifNotExists())) {
+    schema.requireNamespace(create.name());
+    if (!schema.claim(create.name().namespace(), create.name().name(), create.ifNotExists())) {
       return;
     }
     schema.types().requireFree(create.name().name());
     TableDraft table = schema.create(create.name().name());
+    table.namespace = create.name().namespace();
     table.unsharded = ToolTables.isUnsharded(table.name);
     ColumnEdits columns = new ColumnEdits(schema, table);
     create.columns().forEach(columns::declare);

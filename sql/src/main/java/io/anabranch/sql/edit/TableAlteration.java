@@ -76,7 +76,7 @@ final class TableAlteration {
         if (table.unsharded) {
           throw SqlException.unsupported("renaming table " + table.name);
         }
-        schema.claim(rename.newName(), false);
+        schema.claim(table.namespace, rename.newName(), false);
         schema.types().requireFree(rename.newName());
         table.name = rename.newName();
       }

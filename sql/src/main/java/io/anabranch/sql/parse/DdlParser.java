@@ -33,6 +33,9 @@ final class DdlParser {
     if (in.accept("type")) {
       return new EnumParser(in).create();
     }
+    if (in.accept("schema")) {
+      return createSchema();
+    }
     boolean unique = in.accept("unique");
     if (in.accept("index")) {
       return createIndex(unique);
@@ -42,6 +45,11 @@ final class DdlParser {
   }
 
   Ddl drop() {
+    if (in.accept("schema")) {
+      boolean ifExists = ifExists();
+      return new Ddl.DropSchema(
+          in.list(in::name), ifExists, !in.accept("restrict") && in.accept("cascade"));
+    }
     if (in.accept("type")) {
       return new EnumParser(in).drop();
     }
@@ -81,6 +89,17 @@ final class DdlParser {
     RelationName name = in.relation();
     return new Ddl.AlterTable(
         name, ifExists, in.accept("rename") ? List.of(rename()) : in.list(this::action));
+  }
+
+  private Ddl createSchema() {
+    boolean ifNotExists = ifNotExists();
+    in.refuse("AUTHORIZATION");
+    String name = in.name();
+    in.refuse("AUTHORIZATION");
+    if (in.atAny("create", "grant")) {
+      throw SqlException.unsupported("a statement inside CREATE SCHEMA");
+    }
+    return new Ddl.CreateSchema(name, ifNotExists);
   }
 
   private Ddl createTable() {

@@ -31,6 +31,11 @@ public final class SqlPrinter {
                     .map(text -> comment(object, text)))
             .toList();
     return Streams.concat(
+            Stream.of(
+                lines(
+                    schema.namespaces().stream()
+                        .map(name -> "CREATE SCHEMA " + identifier(name))
+                        .toList())),
             Stream.of(lines(schema.types().stream().map(SqlPrinter::createType).toList())),
             schema.tables().stream().map(SqlPrinter::script),
             Stream.of(lines(comments)))
@@ -50,10 +55,11 @@ public final class SqlPrinter {
   /** Returns the statement that sets a comment, or with an empty text removes it. */
   public static String comment(SchemaObject object, String text) {
     String name = identifier(object.name());
-    String table = object.table() == null ? "" : identifier(object.table().name());
+    String table = object.table() == null ? "" : name(object.table());
     String target =
         switch (object.kind()) {
-          case TYPE, TABLE, INDEX -> name;
+          case TYPE, TABLE, INDEX ->
+              object.table() == null ? name : nameBeside(object.table(), object.name());
           case COLUMN -> table + "." + name;
           case CONSTRAINT -> name + " ON " + table;
         };
@@ -79,7 +85,7 @@ public final class SqlPrinter {
     statements.add(
         1,
         "-- That key chose the shard key, which this one keeps.\nALTER TABLE %s DROP CONSTRAINT %s, ADD %s"
-            .formatted(identifier(table.name()), identifier(name), primaryKey(table)));
+            .formatted(name(table), identifier(name), primaryKey(table)));
     return lines(statements);
   }
 
@@ -94,7 +100,7 @@ public final class SqlPrinter {
   }
 
   private static List<String> statements(Table table, String key, String options) {
-    String name = identifier(table.name());
+    String name = name(table);
     Stream<String> elements =
         Stream.of(
                 table.columns().stream().map(column -> column(table, column)),
@@ -196,12 +202,12 @@ public final class SqlPrinter {
   public static String index(Table table, Index index) {
     return index.constraint()
         ? constraint(index.name(), "UNIQUE " + parts(table, index))
-        : createIndex(table, index, identifier(table.name()));
+        : createIndex(table, index, name(table));
   }
 
   /** Returns CREATE INDEX, as pg_indexes shows it. */
   public static String createIndex(Table table, Index index) {
-    return createIndex(table, index, "public." + identifier(table.name()) + " USING btree");
+    return createIndex(table, index, qualified(table, table.name()) + " USING btree");
   }
 
   private static String createIndex(Table table, Index index, String target) {
@@ -260,6 +266,21 @@ public final class SqlPrinter {
    */
   public static String assigned(Expr value, Table table) {
     return new ExpressionPrinter(table).assigned(value);
+  }
+
+  /** Returns a table's name, with its schema unless that is public. */
+  public static String name(Table table) {
+    return nameBeside(table, table.name());
+  }
+
+  /** Returns the name of an object in a table's schema, with that schema unless it is public. */
+  public static String nameBeside(Table table, String name) {
+    return table.namespace() == null ? identifier(name) : qualified(table, name);
+  }
+
+  /** Returns the name of an object in a table's schema, with that schema. */
+  public static String qualified(Table table, String name) {
+    return identifier(table.schemaName()) + "." + identifier(name);
   }
 
   /** Returns a name, quoted if it needs to be. */

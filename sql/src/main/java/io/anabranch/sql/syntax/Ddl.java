@@ -11,6 +11,8 @@ public sealed interface Ddl extends Statement {
   default String tag() {
     return switch (this) {
       case CreateTable _ -> "CREATE TABLE";
+      case CreateSchema _ -> "CREATE SCHEMA";
+      case DropSchema _ -> "DROP SCHEMA";
       case DropTable _ -> "DROP TABLE";
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
@@ -31,6 +33,12 @@ public sealed interface Ddl extends Statement {
       List<Constraint> constraints,
       @Nullable String shardKey)
       implements Ddl {}
+
+  /** CREATE SCHEMA. */
+  record CreateSchema(String name, boolean ifNotExists) implements Ddl {}
+
+  /** DROP SCHEMA. */
+  record DropSchema(List<String> names, boolean ifExists, boolean cascade) implements Ddl {}
 
   /** DROP TABLE. */
   record DropTable(List<RelationName> names, boolean ifExists) implements Ddl {}

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The name of a table, a view or an index. */
 public record RelationName(@Nullable String schema, String name) {
-  /** Returns whether the name can stand for a user's object, all of which are in schema public. */
+  /** Returns whether the name is in schema public, as one without a schema is. */
   public boolean isPublic() {
     return schema == null || schema.equals("public");
   }
@@ -15,13 +15,8 @@ public record RelationName(@Nullable String schema, String name) {
     return new RelationName(table.namespace(), table.name());
   }
 
-  /** Returns whether the name is in the same schema as the table. */
-  public boolean isBeside(Table table) {
-    return Objects.equals(namespace(), table.namespace());
-  }
-
   public boolean standsFor(Table table) {
-    return name.equals(table.name()) && isBeside(table);
+    return name.equals(table.name()) && Objects.equals(namespace(), table.namespace());
   }
 
   /** Returns the schema as a table holds it, with null for public. */

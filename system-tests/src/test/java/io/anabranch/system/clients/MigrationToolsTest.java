@@ -9,10 +9,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,6 +24,8 @@ class MigrationToolsTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
   @AutoClose private static final Postgres postgres = Postgres.start();
   @TempDir private static Path folder;
+
+  private final List<String> branches = new ArrayList<>();
 
   @BeforeAll
   static void installNodeTools() throws Exception {
@@ -34,18 +38,19 @@ class MigrationToolsTest {
   void aToolMigratesBranchesAndThenFindsNothingToDo(Migrator tool) throws Exception {
     Path project = folder.resolve(tool.label());
     tool.install(project, false);
-    String first = branch(tool, "first");
+    String first = branch("first");
     assertThat(tool.migrate(cluster.url(first), project)).isEqualTo(2);
     release(first);
     cluster.execute(PRODUCTION, "INSERT INTO people (name) VALUES ('Ada')");
 
     tool.install(project, true);
-    String second = branch(tool, "second");
+    String second = branch("second");
     assertThat(tool.migrate(cluster.url(second), project)).isEqualTo(1);
     release(second);
+    assertThat(cluster.ok("record-migrations", second).get("statements")).isEmpty();
     assertThat(cluster.query(PRODUCTION, "SELECT id, name, age FROM people"))
         .containsExactly("1|Ada|7");
-    assertThat(tool.migrate(cluster.url(branch(tool, "next")), project)).isZero();
+    assertThat(tool.migrate(cluster.url(branch("next")), project)).isZero();
     assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();
 
     List<String> described = tool.describe(cluster.url(PRODUCTION), project);
@@ -56,25 +61,58 @@ class MigrationToolsTest {
     }
   }
 
+  /** Ids that would be on different shards must still meet in the other unique key. */
+  @Test
+  void djangosListOfModelsKeepsBothItsKeys() throws Exception {
+    String table = "django_content_type";
+    String first = branch("first");
+    cluster.execute(first, "CREATE TABLE " + table + " (id serial PRIMARY KEY, model text UNIQUE)");
+    cluster.merge(first);
+    cluster.execute(PRODUCTION, "INSERT INTO " + table + " (model) SELECT generate_series(1, 9)");
+    String second = branch("second");
+    cluster.execute(
+        second, "CREATE TYPE kind AS ENUM ('a')", "ALTER TABLE " + table + " ADD kind kind");
+    cluster.execute(second, "ALTER TYPE kind ADD VALUE 'b'");
+    cluster.merge(second);
+    for (String database : List.of(second, PRODUCTION)) {
+      for (int id = 10; id < 20; id++) {
+        String duplicate = "INSERT INTO " + table + " VALUES (" + id + ", '5')";
+        Sql.assertFails("23505", "model_key", () -> cluster.execute(database, duplicate));
+      }
+      cluster.execute(database, "UPDATE " + table + " SET id = id + 20 WHERE id IN (1, 2, 3)");
+      assertThat(
+              cluster.query(
+                  database,
+                  "SELECT model FROM "
+                      + table
+                      + " WHERE id IN (4, 21, 22, 23) ORDER BY id FOR UPDATE SKIP LOCKED"))
+          .containsExactly("4", "1", "2", "3");
+    }
+    Sql.assertFails(
+        "0A000",
+        "without the shard key",
+        () ->
+            cluster.execute(PRODUCTION, "CREATE TABLE other (id int PRIMARY KEY, v text UNIQUE)"));
+  }
+
   /** Gives the next tool an empty database, as Flyway and the comparison of schemas need. */
   @AfterEach
   void dropEverything() throws Exception {
-    for (var branch : cluster.ok("branch", "list").get("branches")) {
-      cluster.ok("branch", "drop", branch.get("name").asText());
-    }
+    branches.forEach(branch -> cluster.ok("branch", "drop", branch));
     for (String table :
         cluster.query(
             PRODUCTION,
             "SELECT table_schema || '.' || quote_ident(table_name) FROM information_schema.tables")) {
       cluster.execute(PRODUCTION, "DELETE FROM " + table, "DROP TABLE " + table);
     }
+    cluster.execute(PRODUCTION, "DROP SCHEMA IF EXISTS drizzle; DROP TYPE IF EXISTS kind");
     try (Connection connection = postgres.connect()) {
       Sql.execute(connection, "DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
     }
   }
 
-  private static String branch(Migrator tool, String purpose) {
-    String name = tool.label() + "-" + purpose;
+  private String branch(String name) {
+    branches.add(name);
     cluster.ok("branch", "create", name);
     cluster.ok("branch", "wait", name);
     return name;
@@ -83,6 +121,5 @@ class MigrationToolsTest {
   private static void release(String branch) {
     assertThat(cluster.merge(branch).get("migration_tables")).hasSize(1);
     assertThat(cluster.ok("record-migrations", branch).get("statements")).isNotEmpty();
-    assertThat(cluster.ok("record-migrations", branch).get("statements")).isEmpty();
   }
 }

@@ -28,7 +28,17 @@ class StatementsMatchPostgresTest {
   @AutoClose private static final Postgres postgres = Postgres.start();
 
   @ParameterizedTest
-  @ValueSource(strings = {"queries", "keys", "writes", "transactions", "copy", "catalogs", "enums"})
+  @ValueSource(
+      strings = {
+        "queries",
+        "keys",
+        "writes",
+        "transactions",
+        "copy",
+        "catalogs",
+        "enums",
+        "schemas"
+      })
   void psqlPrintsTheSame(String script) throws Exception {
     URI production = cluster.url(TestCluster.PRODUCTION);
     assertThat(transcript(production, script))
