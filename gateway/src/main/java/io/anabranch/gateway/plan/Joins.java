@@ -1,6 +1,7 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.JoinStep;
 import io.anabranch.gateway.exec.Relation;
@@ -47,6 +48,14 @@ final class Joins {
         false,
         false,
         List.of());
+  }
+
+  static SqlException refused(String what) {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "JOIN with " + what + " is not supported",
+        "Only the system catalogs can be joined.",
+        "Read one table, and pass its keys to a query of the other with = ANY($1).");
   }
 
   void from(Query.Source source) {
@@ -168,9 +177,7 @@ final class Joins {
                 .newTables
                 .apply(name)
                 .map(table -> NewTablePlanner.scan(names.planning, table)))
-        .orElseThrow(() ->
-            SqlException.unsupported(
-                "JOIN with table \"" + names.planning.table(name).name() + "\""));
+        .orElseThrow(() -> refused("table \"" + names.planning.table(name).name() + "\""));
   }
 
   private QueryPlan subquery(Query.FromQuery source) {

@@ -145,7 +145,7 @@ final class QueryPlanner {
       joins.from(query.from());
     }
     if (query.from() instanceof Query.Join && names.planning.tableReads > readsBefore) {
-      throw SqlException.unsupported("JOIN with a user's table");
+      throw Joins.refused("a user's table");
     }
     if (query.where() != null) {
       joins.where(query.where(), "WHERE");

@@ -116,7 +116,15 @@ final class ColumnParser {
   }
 
   private Ddl.Constraint constraint(@Nullable String name, Supplier<List<String>> columns) {
-    in.refuse("FOREIGN KEY", "REFERENCES", "EXCLUDE", "UNIQUE NULLS NOT DISTINCT");
+    if (in.at("foreign", "key") || in.at("references")) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          (in.at("references") ? "REFERENCES, a foreign key," : "FOREIGN KEY")
+              + " is not supported",
+          "No shard checks the rows of another table.",
+          "Keep the column and leave out the constraint. In Django, give the field db_constraint=False.");
+    }
+    in.refuse("EXCLUDE", "UNIQUE NULLS NOT DISTINCT");
     Ddl.Constraint constraint;
     if (in.accept("primary", "key")) {
       constraint = new Ddl.PrimaryKey(name, columns.get());

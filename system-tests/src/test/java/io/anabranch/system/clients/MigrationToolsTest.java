@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +94,23 @@ class MigrationToolsTest {
         "without the shard key",
         () ->
             cluster.execute(PRODUCTION, "CREATE TABLE other (id int PRIMARY KEY, v text UNIQUE)"));
+  }
+
+  @Test
+  void joinsAndForeignKeysAreRefusedByName() throws Exception {
+    String child = "CREATE TABLE child (id int PRIMARY KEY, parent int";
+    cluster.execute(PRODUCTION, "CREATE TABLE parent (id int PRIMARY KEY)");
+    Map.of(
+            child + " REFERENCES parent)",
+            "a foreign key",
+            child + ", FOREIGN KEY (parent) REFERENCES parent)",
+            "FOREIGN KEY",
+            "SELECT * FROM parent a JOIN parent b ON a.id = b.id",
+            "JOIN with table",
+            child + "); SELECT a.id FROM child a, child b",
+            "JOIN with a user's table")
+        .forEach((sql, words) ->
+            Sql.assertFails("0A000", words, () -> cluster.execute(PRODUCTION, sql)));
   }
 
   /** Gives the next tool an empty database, as Flyway and the comparison of schemas need. */
