@@ -48,6 +48,8 @@ case $action in
     [ $# -ge 1 ] || usage
     drop_if_present
     anabranch branch create "$branch" --expires 14d
+    # The history of the last merge must have arrived, or its migrations would run again.
+    anabranch branch wait "$branch"
     on_branch "$@"
     anabranch merge request "$branch"
     ;;

@@ -89,6 +89,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [sql-parser](sql-parser.md) | A parser written by hand |
 | [catalog-queries](catalog-queries.md) | Catalog queries are planned, not recognized |
 | [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
+| [migration-tools](migration-tools.md) | What eight migration tools needed to run with their defaults |
 | [enum-types](enum-types.md) | Adding or renaming an enum's value rewrites nothing |
 | [array-parameters](array-parameters.md) | Array parameters without an array type |
 | [corrections-and-stored-expressions](corrections-and-stored-expressions.md) | Stored expressions keep their meaning when a function is corrected |

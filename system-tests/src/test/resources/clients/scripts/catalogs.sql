@@ -31,5 +31,4 @@ SELECT column_name FROM information_schema.constraint_column_usage WHERE table_n
 SELECT s.relname, s.relkind, d.refobjsubid, d.deptype, q.seqstart, q.seqmax FROM pg_class s JOIN pg_depend d ON d.objid = s.oid AND d.classid = 'pg_class'::regclass JOIN pg_sequence q ON q.seqrelid = s.oid WHERE d.refobjid = '"Described"'::regclass ORDER BY 1;
 SELECT sequencename, data_type, max_value FROM pg_sequences WHERE sequencename LIKE 'Described%' ORDER BY 1;
 CREATE INDEX ON "Described" (label varchar_pattern_ops DESC);
-CREATE INDEX ON "Described" (amount varchar_pattern_ops);
 SELECT indexname FROM pg_indexes WHERE tablename = 'Described' ORDER BY 1;

@@ -7,6 +7,7 @@ CREATE TABLE nowhere.trail (id int PRIMARY KEY);
 CREATE TABLE audit.trail (id serial PRIMARY KEY, note text);
 CREATE TABLE IF NOT EXISTS audit.trail (id serial PRIMARY KEY);
 CREATE INDEX ON audit.trail (note);
+CREATE INDEX ON audit.trail (id varchar_pattern_ops);
 ALTER INDEX trail_note_idx RENAME TO by_note;
 ALTER INDEX audit.trail_note_idx RENAME TO by_note;
 COMMENT ON TABLE audit.trail IS 'kept apart';

@@ -59,7 +59,7 @@ enum Migrator {
     }
   },
   DRIZZLE {
-    /** Drizzle's journal lists the migrations, so it must lose the one that is left out. */
+    // Drizzle's journal lists the migrations, so it must lose the one that is left out.
     @Override
     void install(Path project, boolean withLast) throws IOException {
       super.install(project, withLast);
@@ -71,7 +71,7 @@ enum Migrator {
       }
     }
 
-    /** Drizzle does not say what it ran, but adds a row for each. */
+    // Drizzle does not say what it ran, but adds a row for each.
     @Override
     long migrate(URI database, Path project) throws Exception {
       long before = recorded(database);
