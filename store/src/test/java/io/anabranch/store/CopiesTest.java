@@ -8,6 +8,8 @@ import io.anabranch.base.Folders;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.store.rocks.Failures;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a store's files hold, and what becomes of a copy of them that is not whole. */
@@ -123,6 +126,24 @@ class CopiesTest {
           }
           Folders.delete(folder.resolve("mirror"));
         });
+  }
+
+  /** With one of these bits flipped, RocksDB's own reader goes round for ever. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void everyFlippedBitInTheKindOfAManifestRecordIsFound() throws IOException {
+    Path snapshot = folder.resolve("snapshot");
+    replica.store.checkpoint(snapshot);
+    Path manifest = snapshot.resolve(Files.readString(snapshot.resolve("CURRENT")).strip());
+    byte[] sound = Files.readAllBytes(manifest);
+    // Each record has a checksum, a length of two bytes and its kind. This is the second's kind.
+    int at = 7 + ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN).getShort(4) + 6;
+    for (int bit = 0; bit < Byte.SIZE; bit++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= (byte) (1 << bit);
+      Files.write(manifest, flipped);
+      assertThat(passes(snapshot)).as("bit %d", bit).isFalse();
+    }
   }
 
   private interface Use {

@@ -61,6 +61,7 @@ public final class Families {
     if (!name.matches("MANIFEST-\\d+\n") || !Files.exists(folder.resolve(name.strip()))) {
       throw Failures.damaged(current + " names no manifest");
     }
+    Failures.run(() -> ManifestCheck.verify(folder.resolve(name.strip())));
   }
 
   /** RocksDB lists none if its manifest is damaged, and only says so when they are opened. */
