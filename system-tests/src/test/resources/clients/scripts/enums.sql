@@ -83,6 +83,7 @@ SELECT m || '!', concat(m, r), to_jsonb(m), m::varchar(2), pg_typeof(r), nullif(
 SELECT coalesce(m, r) FROM e;
 SELECT coalesce(m, t) FROM e;
 SELECT lower(m) FROM e;
+SELECT 'ok'::information_schema.mood;
 SELECT m::int FROM e;
 SELECT m::"Role" FROM e;
 SELECT m::text::"Role" FROM e;

@@ -158,7 +158,7 @@ final class SharedStatement {
         toPlan,
         declaredTypes,
         arrayCapacities,
-        schema,
+        session.work().withOwnTypes(schema),
         session.work()::newTable,
         session.services().cluster().shardCount());
   }

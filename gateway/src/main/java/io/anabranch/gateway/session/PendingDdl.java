@@ -8,6 +8,7 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.sql.edit.EditContext;
@@ -183,6 +184,10 @@ final class PendingDdl {
    */
   Optional<Table> created(RelationName table) {
     return previewOn(session.database().schema()).editor().created(table);
+  }
+
+  List<EnumType> types() {
+    return previewOn(session.database().schema()).editor().types();
   }
 
   boolean hasNamespace(String name) {

@@ -259,6 +259,11 @@ public final class Work {
     return ddl.isEmpty() ? Optional.empty() : ddl.created(name);
   }
 
+  /** Returns a schema with the enum types that this transaction's DDL will leave. */
+  public Schema withOwnTypes(Schema schema) {
+    return ddl.isEmpty() ? schema : schema.withTypes(ddl.types());
+  }
+
   public NewTables newTables() {
     return ddl.newTables();
   }

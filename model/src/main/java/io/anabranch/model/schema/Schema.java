@@ -94,4 +94,8 @@ public record Schema(
   public Schema withVersion(long newVersion) {
     return new Schema(newVersion, tables, types, comments, namespaces);
   }
+
+  public Schema withTypes(List<EnumType> newTypes) {
+    return new Schema(version, tables, newTypes, comments, namespaces);
+  }
 }

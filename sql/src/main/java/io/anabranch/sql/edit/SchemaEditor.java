@@ -7,6 +7,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
@@ -69,6 +70,11 @@ public final class SchemaEditor {
 
   public boolean hasNamespace(String name) {
     return schema.namespaces().contains(name);
+  }
+
+  /** Returns the enum types as the statements so far leave them. */
+  public List<EnumType> types() {
+    return schema.types().all();
   }
 
   private static Ddl ddl(Parsed parsed) {

@@ -44,6 +44,10 @@ final class TypeDrafts implements Binder.Enums {
     return new SqlException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
   }
 
+  List<EnumType> all() {
+    return List.copyOf(byName.values());
+  }
+
   List<TypeChange> changes() {
     return TypeChange.between(base, byName.values());
   }

@@ -2,6 +2,7 @@ package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
@@ -91,7 +92,12 @@ final class TypeParser {
 
   private TypeName scalar() {
     boolean keyword = in.at(Token.Kind.WORD) && !in.peek(1).is(".");
-    String written = in.relation().name();
+    RelationName qualified = in.relation();
+    // No other schema has types, so a name in one stays whole and is not found.
+    String written =
+        (qualified.isPublic() || "pg_catalog".equals(qualified.schema()))
+            ? qualified.name()
+            : qualified.toString();
     String name = keyword ? standardName(written) : written;
     List<Integer> modifiers =
         in.at("(")

@@ -168,6 +168,17 @@ class EnumsTest {
   }
 
   @Test
+  void rowsThatWaitInATransactionKeepTheirValues() throws SQLException {
+    String create =
+        "BEGIN; CREATE TYPE @_t AS ENUM ('a', 'b'); CREATE TABLE @ (id int PRIMARY KEY, s @_t); INSERT INTO @ VALUES (1, 'a'::@_t); ";
+    assertThatThrownBy(() -> run(PRODUCTION, create + "ALTER TYPE @_t RENAME VALUE 'a' TO 'c'"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+    run(PRODUCTION, create + "SELECT 'b'::@_t; COMMIT");
+    assertThat(read(PRODUCTION, "SELECT s FROM @")).containsExactly("a");
+  }
+
+  @Test
   void aTypeOrCommentAloneMergesAndProductionKeepsItsRowsSafe() throws SQLException {
     begin("CREATE TABLE @ (id int PRIMARY KEY, s @_t)", "INSERT INTO @ VALUES (1, 'new')");
     assertThatThrownBy(() -> run(PRODUCTION, "ALTER TYPE @_t RENAME VALUE 'new' TO 'open'"))
