@@ -10,8 +10,7 @@ public final class CutRequests {
   private CutRequests() {}
 
   /**
-   * Holds new cross-shard decisions for at most 100 ms, and answers once earlier ones are applied
-   * everywhere.
+   * Holds new votes in commits across shards for at most 100 ms. It answers once each transaction that is prepared here has ended, or is held on another shard and so follows the markers.
    */
   public record Hold(long cutId) implements Request<Held> {}
 

@@ -64,10 +64,6 @@ final class Route implements Scout.Listener {
     return way.leader();
   }
 
-  void expectSuccessor() {
-    scout.survey(leader());
-  }
-
   <R> CompletableFuture<R> call(
       Function<Boolean, ? extends Request<R>> request, Duration patience) {
     var call = new Call<R>(request, patience);

@@ -68,14 +68,6 @@ public final class Router {
     return routes.get(shard).leader();
   }
 
-  /**
-   * Has a shard's next leader say so, if it takes over soon. An idle route would otherwise try the
-   * old one much later, perhaps while that node is starting and slow to refuse.
-   */
-  public void expectSuccessor(int shard) {
-    routes.get(shard).expectSuccessor();
-  }
-
   /** Sends a request that may be repeated, and waits for the answer. */
   public <R> R ask(int shard, Request<R> request) {
     return scheduler.await(call(shard, request));

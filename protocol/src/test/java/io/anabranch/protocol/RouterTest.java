@@ -100,17 +100,6 @@ class RouterTest {
         .isEqualTo(new Pong(leader, false));
   }
 
-  @Test
-  void anIdleRouteThatExpectsASuccessorNeverTriesTheOldLeader() {
-    Router idle = withoutTimers();
-    network.lose((_, to) -> to.equals(REPLICAS.getFirst()));
-    leader = REPLICAS.get(1);
-
-    idle.expectSuccessor(0);
-
-    assertThat(idle.call(0, new Ping(false), Duration.ofHours(1)))
-        .succeedsWithin(Duration.ofSeconds(30));
-  }
 
   @Test
   void aRequestThatALeaderLostIsRepeatedOnceItLeadsAgain() {

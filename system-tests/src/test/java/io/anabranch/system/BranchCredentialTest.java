@@ -55,7 +55,7 @@ class BranchCredentialTest {
           "Execute",
           "Commit",
           "Lease",
-          "Prepare",
+          "Inquire",
           "Conclude",
           "Begin",
           "Arm",

@@ -45,12 +45,9 @@ class ShardFailoverTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "commit.prepared",
-        "commit.deciding",
-        "commit.decided",
-        "commit.concluding",
-        "commit.concluded"
-      })
+        "commit.preparing", "commit.prepared", "commit.concluding", "commit.concluded", "commit.forgetting"
+
+})
   void aCommitSurvivesACrash(String step) throws Exception {
     crashAt(step, () -> null);
   }

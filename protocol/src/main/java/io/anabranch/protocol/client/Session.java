@@ -51,7 +51,7 @@ public final class Session {
   private final DatabaseClient database;
   private final Cancellation cancellation;
   private @Nullable Duration lockTimeout;
-  private SortedMap<Integer, Long> lastCommit = Collections.emptySortedMap();
+  private CompletableFuture<SortedMap<Integer, Long>> lastCommit = CompletableFuture.completedFuture(Collections.emptySortedMap());
 
   Session(ClusterClient cluster, DatabaseClient database) {
     this.cluster = cluster;
@@ -158,9 +158,13 @@ public final class Session {
     cancellation.clear();
   }
 
-  /** Returns the position, on each shard that it wrote, of the last commit that wrote anything. */
+  /** Returns the position, on each shard that it wrote, of the last commit that wrote anything. A commit on several shards gets its positions just after it is acknowledged, so this may wait. */
   public SortedMap<Integer, Long> lastCommit() {
-    return lastCommit;
+    try {
+      return cluster.scheduler().await(lastCommit);
+    } catch (CallException e) {
+      throw Errors.positionsUnknown(e);
+    }
   }
 
   private Result executeOnce(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
@@ -194,7 +198,7 @@ public final class Session {
     }
     cluster.slots().giveBack(id);
     if (answer.position() != StatementRequests.NO_POSITION) {
-      committed(new TreeMap<>(Map.of(shard, answer.position())));
+      lastCommit = CompletableFuture.completedFuture(new TreeMap<>(Map.of(shard, answer.position())));
     }
     return Result.of(plan, List.of(database.pageOf(shard, answer.reply())));
   }
@@ -233,7 +237,7 @@ public final class Session {
   }
 
   /** Waits for a call that may commit. */
-  <R> R awaitCommit(boolean sentBefore, CompletableFuture<R> call) {
+  private <R> R awaitCommit(boolean sentBefore, CompletableFuture<R> call) {
     try {
       return cluster.scheduler().await(call);
     } catch (CallException e) {
@@ -307,13 +311,12 @@ public final class Session {
         database.id(), plan.schemaVersion(), plan.encoded(), arguments, lockTimeout);
   }
 
-  void committed(SortedMap<Integer, Long> positions) {
-    if (!positions.isEmpty()) {
-      lastCommit = positions;
-    }
+  void committed(CompletableFuture<SortedMap<Integer, Long>> positions) {
+    CompletableFuture<SortedMap<Integer, Long>> earlier = lastCommit;
+    lastCommit = positions.thenCompose(written -> written.isEmpty() ? earlier : positions);
   }
 
-  ClusterClient cluster() {
+ClusterClient cluster() {
     return cluster;
   }
 

@@ -1,5 +1,8 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
@@ -18,12 +21,8 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
-import io.anabranch.protocol.sql.StatementRequests.Commit;
-import io.anabranch.protocol.sql.StatementRequests.CommitPair;
-import io.anabranch.protocol.sql.StatementRequests.Committed;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
-import io.anabranch.protocol.sql.StatementRequests.Participant;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Rewind;
 import io.anabranch.protocol.sql.StatementRequests.Ride;
@@ -51,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transaction {
   /** Undoing only frees locks early, so the caller waits no longer. The router goes on trying. */
-  private static final Duration UNDO_WAIT = Duration.ofSeconds(1);
+  static final Duration UNDO_WAIT = Duration.ofSeconds(1);
 
   private static final int TRIES_AT_ONE_INSTANT = 3;
 
@@ -86,6 +85,9 @@ public final class Transaction {
 
   /** The tables that it has written, each with the first step that did. */
   private final Map<TableId, Integer> written = new HashMap<>();
+
+  /** Completes once its shards have applied its commit, or have stopped answering. */
+  private CompletableFuture<?> concluded = CompletableFuture.completedFuture(null);
 
   private int steps;
 
@@ -191,23 +193,17 @@ public final class Transaction {
   /** Commits on every shard or none, and ends the transaction either way. */
   public void commit() {
     int number = ++steps;
-    List<Participant> participants =
-        parts.entrySet().stream()
-            .filter(entry -> entry.getValue().hasEffects())
-            .map(entry -> new Participant(entry.getKey(), step(entry.getKey(), number)))
-            .toList();
+    var participants = new TreeMap<Integer, Step>();
+    parts.forEach((shard, part) -> {
+      if (part.hasEffects()) {
+        participants.put(shard, step(shard, number));
+      }
+    });
     boolean outcomeKnown = false;
     try {
       updates.send(cluster, session.database().id());
       if (!participants.isEmpty()) {
         commit(participants);
-        List<Integer> large =
-            participants.stream()
-                .map(Participant::shard)
-                .filter(shard -> join(shard).large)
-                .toList();
-        participants.forEach(participant -> leave(participant.shard()));
-        large.forEach(shard -> cluster.awaitDrain(shard, id));
       }
       outcomeKnown = true;
     } catch (SqlException e) {
@@ -251,22 +247,22 @@ public final class Transaction {
 
   /** Ends a transaction that has committed with its switch. */
   public void arrived() {
-    var receipts = new ArrayList<CompletableFuture<Committed>>();
+    var receipts = new ArrayList<CompletableFuture<Map.Entry<Integer, Long>>>();
     riding.forEach((shard, ride) ->
         receipts.add(
             cluster
                 .router()
-                .call(
-                    shard,
-                    new Commit(ride.step(), List.of(), Router.PATIENCE, ride.seen(), true))));
+                .call(shard, new Commit(ride.step(), List.of(), Turn.LAST, ride.seen(), true))
+                .thenApply(vote -> Map.entry(shard, vote.position()))));
     // The commit stands whatever these answer, so a shard that has just failed only lacks its
     // position.
     var positions = new TreeMap<Integer, Long>();
-    for (Committed committed : cluster.await(Futures.successes(receipts))) {
-      positions.putAll(committed.positions());
-    }
-    session.committed(positions);
-    riding.keySet().forEach(this::leave);
+    cluster.await(Futures.successes(receipts)).stream()
+        .filter(receipt -> receipt.getValue() != StatementRequests.NO_POSITION)
+        .forEach(receipt -> positions.put(receipt.getKey(), receipt.getValue()));
+    session.committed(CompletableFuture.completedFuture(positions));
+
+riding.keySet().forEach(this::leave);
     riding.clear();
     end(true);
   }
@@ -276,39 +272,22 @@ public final class Transaction {
     end(riding.isEmpty());
   }
 
-  /**
-   * The decider passes its rows on two Raft rounds before the others do, so it is the shard where
-   * locks are wanted most. If none is, the shards take turns, which spreads the work.
-   */
-  private Participant decider(List<Participant> participants) {
-    var inTurn = new ArrayList<>(participants);
-    Collections.rotate(inTurn, (int) -(id.sequence() % inTurn.size()));
-    return Collections.max(
-        inTurn, Comparator.comparingLong(participant -> join(participant.shard()).lockWaitNanos));
+  private void commit(SortedMap<Integer, Step> participants) {
+    CompletableFuture<SortedMap<Integer, Long>> positions =
+        new Coordinator(cluster, id, participants).commit();
+    session.committed(positions);
+    concluded = positions.handle((_, _) -> null);
+    List<Integer> large =
+        participants.keySet().stream().filter(shard -> join(shard).large).toList();
+    participants.keySet().forEach(this::leave);
+    // A branch counts and lists its own writes from its tables, which must have them by then.
+    if (!large.isEmpty() || !session.database().id().equals(DatabaseId.PRODUCTION)) {
+      cluster.scheduler().await(concluded);
+    }
+    large.forEach(shard -> cluster.awaitDrain(shard, id));
   }
 
-  private void commit(List<Participant> participants) {
-    Participant decider = decider(participants);
-    List<Participant> others =
-        participants.stream().filter(other -> other.shard() != decider.shard()).toList();
-    Duration patience = Router.PATIENCE;
-    var decision =
-        new Commit(decider.step(), others, patience, cluster.seen(decider.shard()), false);
-    boolean pair = others.size() == 1;
-    Participant driver = pair ? others.getFirst() : decider;
-    Seen seen = cluster.seen(driver.shard());
-    Function<Boolean, Request<Committed>> request =
-        repeated -> {
-          Commit commit = repeated ? decision.again() : decision;
-          return pair ? new CommitPair(driver.step(), seen, decider.shard(), commit) : commit;
-        };
-    Committed committed =
-        session.awaitCommit(false, cluster.router().callWith(driver.shard(), request, patience));
-    cluster.saw(driver.shard(), committed.seen());
-    session.committed(committed.positions());
-  }
-
-  private void end(boolean outcomeKnown) {
+private void end(boolean outcomeKnown) {
     if (ended) {
       return;
     }
@@ -320,7 +299,8 @@ public final class Transaction {
     }
     cluster.awaitAtMost(UNDO_WAIT, calls);
     if (outcomeKnown) {
-      cluster.slots().giveBack(id);
+      // The slot's next transaction would replace the receipts that hold this one's positions.
+      concluded.thenRun(() -> cluster.slots().giveBack(id));
     }
   }
 

@@ -215,22 +215,9 @@ public final class StatementRequests {
   /** Transactions that their gateway has ended, or that are from an earlier life of it. */
   public record Abandoned(List<TransactionId> transactions) {}
 
-  /** A transaction's last step on one shard. */
-  public record Participant(int shard, Step step) {}
-
-  /** Commits on this shard and on the others, all or none. This shard decides. */
-  public record Commit(
-      Step step, List<Participant> others, Duration patience, Seen seen, boolean repeated)
-      implements Request<Committed> {
-    /** Returns this request, for when an earlier copy may have arrived. */
-    public Commit again() {
-      return new Commit(step, others, patience, seen, true);
-    }
-  }
-
   /**
    * Prepares a transaction that holds DDL, to commit exactly if the switch of that DDL swaps. Once
-   * the switch has ended, a repeated {@link Commit} gives the position.
+   * the switch has ended, a repeated {@link CommitRequests.Commit} gives the position.
    *
    * @param firstRows this shard's rows of the tables that the switch creates
    */
@@ -238,14 +225,4 @@ public final class StatementRequests {
       Step step, DatabaseId database, long switchId, Map<TableId, List<Bytes>> firstRows, Seen seen)
       implements Request<Done> {}
 
-  /** Commits on this shard and on one other, which decides. This shard passes the decision on. */
-  public record CommitPair(Step step, Seen seen, int decider, Commit decision)
-      implements Request<Committed> {}
-
-  /**
-   * The commit's position on each shard on which it wrote.
-   *
-   * @param stamp the commit's stamp, as long as a participant may have yet to learn it
-   */
-  public record Committed(SortedMap<Integer, Long> positions, long stamp, Seen seen) {}
-}
+  }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.commit;
 
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.shard.txn.ShardTransaction;
 import java.util.List;
@@ -10,4 +11,7 @@ import org.jspecify.annotations.Nullable;
 public interface CommitGate {
   /** Returns what the transaction must wait for, or null if it may be logged in this task. */
   @Nullable CompletableFuture<Void> obstacle(ShardTransaction transaction, List<RowChange> changes);
+
+  /** Returns whether a swap may change the layout of the database's rows at any moment. */
+  boolean isSwitching(DatabaseId database);
 }

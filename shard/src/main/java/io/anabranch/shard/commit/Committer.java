@@ -1,5 +1,6 @@
 package io.anabranch.shard.commit;
 
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
@@ -47,7 +48,7 @@ public final class Committer {
   }
 
   /**
-   * Commits, which decides the same for the other shards, and ends the transaction. If it fails
+   * Commits, once any other shards have prepared, and ends the transaction. If it fails
    * with a {@link SqlException} it logged nothing that commits.
    */
   public CompletableFuture<Long> commit(
@@ -68,11 +69,9 @@ public final class Committer {
                       reply,
                       others,
                       term.epochMillis()),
-                  !staged && transaction.locks().size() <= SMALL_COMMIT_ROWS);
+                  isBrief(transaction));
           boolean small = !staged && changes.size() <= SMALL_COMMIT_ROWS;
-          // Until a move is applied, the next writer could not tell it from a delete.
-          List<LockKey> passedOn =
-              small && transaction.moves().isEmpty() ? passOnRows(transaction, changes) : List.of();
+          List<LockKey> passedOn = passOnRows(transaction, changes);
           return applied.thenApply(position -> {
             passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
             transactions.committed(transaction, stamp);
@@ -87,8 +86,9 @@ public final class Committer {
         });
   }
 
+  /** Prepares, as a vote among the other shards' or else to ride a switch. Gives the vote's stamp. */
   CompletableFuture<Long> prepare(
-      ShardTransaction transaction, int decider, Prepared.@Nullable Rider rider) {
+      ShardTransaction transaction, List<Integer> others, Prepared.@Nullable Rider rider) {
     if (rider != null && transaction.staging().writes() != null) {
       return CompletableFuture.failedFuture(
           new SqlException(
@@ -98,9 +98,7 @@ public final class Committer {
               "Commit the DDL and the rows in separate transactions."));
     }
     return whenAdmitted(
-        transaction,
-        false,
-        changes -> {
+        transaction, rider == null, changes -> {
           List<LockKey> otherLocks =
               transaction.locks().stream()
                   .map(SavedTransaction.HeldLock::key)
@@ -111,23 +109,51 @@ public final class Committer {
                                   == null))
                   .toList();
           transactions.notePrepared(transaction);
-          return term.propose(
-              new ShardCommand.Prepare(
-                  transaction.id(),
-                  new Prepared(
-                      transaction.database(),
-                      decider,
-                      changes,
-                      otherLocks,
-                      rider,
-                      transaction.staging().writes())));
+          long stamp = term.stamps().ofNextEntry();
+          StagedWrites staged = transaction.staging().writes();
+          var prepared =
+              new Prepared(
+                  transaction.database(),
+                  SwitchRequests.DECISION_SHARD,
+                  changes,
+                  otherLocks,
+                  rider,
+                  staged,
+                  rider == null ? new Prepared.Vote(others, stamp) : null);
+          return term.propose(new ShardCommand.Prepare(transaction.id(), prepared), isBrief(transaction))
+              .thenApply(_ -> stamp);
         });
   }
 
-  /** Any wait starts the checks over, since the log must take what was checked in the same task. */
+  /** Logs the outcome of a prepared transaction, and ends it. */
+  CompletableFuture<Void> conclude(ShardTransaction transaction, boolean commits, long stamp) {
+    CompletableFuture<Long> applied =
+        term.propose(
+            new ShardCommand.Conclude(transaction.id(), commits, term.epochMillis(), stamp),
+            isBrief(transaction));
+    // A swap ahead of this entry would leave the next writer with rows in the old layout.
+    List<LockKey> passedOn =
+        commits && isBrief(transaction) && !gate.isSwitching(transaction.database())
+            ? passOnRows(transaction, transaction.writes().changes())
+            : List.of();
+    return applied.thenRun(() -> {
+      passedOn.forEach(row -> transactions.unapplied().applied(transaction, row));
+      if (commits) {
+        transactions.committed(transaction, stamp);
+      } else {
+        transactions.end(transaction);
+      }
+    });
+  }
+
+  private static boolean isBrief(ShardTransaction transaction) {
+    return transaction.staging().writes() == null && transaction.locks().size() <= SMALL_COMMIT_ROWS;
+  }
+
+/** Any wait starts the checks over, since the log must take what was checked in the same task. */
   private CompletableFuture<Long> whenAdmitted(
       ShardTransaction transaction,
-      boolean decides,
+      boolean votes,
       Function<List<RowChange>, CompletableFuture<Long>> log) {
     if (transaction.stage() == Stage.ENDED) {
       return CompletableFuture.failedFuture(Transactions.lost());
@@ -136,7 +162,7 @@ public final class Committer {
     List<RowChange> changes = List.of();
     CompletableFuture<Void> obstacle;
     try {
-      obstacle = obstacle(transaction, decides);
+      obstacle = obstacle(transaction, votes);
       if (obstacle == null) {
         changes = transaction.writes().changes();
         obstacle = lackOfRoom(transaction, changes);
@@ -148,14 +174,14 @@ public final class Committer {
       return CompletableFuture.failedFuture(term.shard().report(e));
     }
     if (obstacle != null) {
-      return obstacle.thenCompose(_ -> whenAdmitted(transaction, decides, log));
+      return obstacle.thenCompose(_ -> whenAdmitted(transaction, votes, log));
     }
     transaction.logged();
     return log.apply(changes);
   }
 
   private @Nullable CompletableFuture<Void> obstacle(
-      ShardTransaction transaction, boolean decides) {
+      ShardTransaction transaction, boolean votes) {
     transaction.requireAlive();
     term.database(transaction.database());
     CompletableFuture<Void> unsettled = transactions.unsettled(transaction);
@@ -168,7 +194,7 @@ public final class Committer {
     if (term.bytesInFlight() > MAX_BYTES_IN_FLIGHT) {
       return term.settled();
     }
-    return decides ? cuts.hold() : null;
+    return votes ? cuts.hold() : null;
   }
 
   /** Returns what to wait for if only this replica lacks room, and throws if the shard does. */
@@ -194,6 +220,10 @@ public final class Committer {
    * Unique values stay locked until the commit is applied, because only then do indexes show it.
    */
   private List<LockKey> passOnRows(ShardTransaction transaction, List<RowChange> changes) {
+    // Until a move is applied, the next writer could not tell it from a delete.
+    if (transaction.staging().writes() != null || changes.size() > SMALL_COMMIT_ROWS || !transaction.moves().isEmpty()) {
+      return List.of();
+    }
     var rows = new ArrayList<LockKey>(changes.size());
     for (RowChange change : changes) {
       LockKey row = LockKey.row(transaction.database(), change.table(), change.key());
@@ -201,6 +231,7 @@ public final class Committer {
       rows.add(row);
     }
     transactions.locks().release(transaction, held -> rows.contains(held.key()));
+    transaction.rowsFinal().complete(null);
     return rows;
   }
 }

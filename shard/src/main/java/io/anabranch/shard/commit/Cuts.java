@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** This shard's part in cuts: the hold on its cross-shard decisions, and the markers. */
+/** This shard's part in cuts: the hold on its votes in commits across shards, and the markers. */
 public final class Cuts {
   /** Timers run late, and the promise is 100 ms. */
   private static final Duration HOLD_LIMIT = Duration.ofMillis(90);
@@ -37,6 +37,11 @@ public final class Cuts {
   /** Returns the end of the hold that stands, or null if none does. */
   public @Nullable CompletableFuture<Void> hold() {
     return hold == null ? null : hold.released();
+  }
+
+  /** Returns the id of the hold that stands, or 0. */
+  long heldId() {
+    return hold == null ? 0 : hold.cutId();
   }
 
   public boolean stands(long cutId) {

@@ -3,38 +3,30 @@ package io.anabranch.shard.commit;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
-import io.anabranch.net.Done;
-import io.anabranch.protocol.Router;
+import io.anabranch.base.SqlState;
 import io.anabranch.protocol.ShardRequests.Position;
-import io.anabranch.protocol.SwitchRequests;
-import io.anabranch.protocol.sql.StampRequests.Stamp;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.CommitRequests.Vote;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.Receipt;
-import io.anabranch.shard.state.ShardCommand;
-import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.PeerRequests.Conclude;
-import io.anabranch.shard.term.PeerRequests.Verdict;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The other side of a commit across shards: it promises, and then does as the decider says. */
+/** This shard's part in a commit: it votes once, however often it is asked, and applies the outcome. */
 public final class Participation {
-  /** A transaction that has been prepared this long may have lost its decider's leader. */
-  private static final int INQUIRY_TICKS = 2;
-
   private final Term term;
   private final Transactions transactions;
   private final Committer committer;
   private final Cuts cuts;
-  private final Set<TransactionId> inquiring = new HashSet<>();
 
   public Participation(Term term, Transactions transactions, Committer committer, Cuts cuts) {
     this.term = term;
@@ -43,38 +35,30 @@ public final class Participation {
     this.cuts = cuts;
   }
 
-  public CompletableFuture<Stamp> prepare(PeerRequests.Prepare request) {
-    // A read at a lower stamp may have been fenced before the prepare, and would then miss it.
-    return prepareOnce(request, null).thenApply(_ -> new Stamp(term.state().stamp()));
+  public CompletableFuture<Vote> vote(Commit request) {
+    cuts.observe(request.seen());
+    TransactionId id = request.step().transaction();
+    CompletableFuture<Vote> earlier = earlierVote(id);
+    if (earlier != null) {
+      return earlier;
+    }
+    if (request.repeated()
+        && transactions.find(id) == null
+        && term.state().mayHaveForgotten(id, request.seen().logIndex())) {
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "it is no longer known whether the transaction committed");
+    }
+    ShardTransaction transaction = transactions.enter(request.step());
+    return request.turn() == Turn.LAST
+        ? commit(transaction, request.others())
+        : prepare(transaction, request.others(), null);
   }
 
   /** Prepares a transaction that a schema switch decides. Its caller must also conclude it. */
-  public CompletableFuture<Done> prepareRider(Step step, Prepared.Rider rider) {
-    return prepareOnce(new PeerRequests.Prepare(step, SwitchRequests.DECISION_SHARD), rider);
-  }
-
-  private CompletableFuture<Done> prepareOnce(
-      PeerRequests.Prepare request, Prepared.@Nullable Rider rider) {
-    ShardTransaction known = transactions.find(request.step().transaction());
-    CompletableFuture<Done> answer = known == null ? null : known.answers().prepare();
-    if (answer != null) {
-      return answer;
-    }
-    ShardTransaction transaction = transactions.enter(request.step());
-    return transaction
-        .answers()
-        .answerPrepareWith(
-            committer
-                .prepare(transaction, request.decider(), rider)
-                .whenComplete((_, failure) -> {
-                  if (failure != null && Futures.cause(failure) instanceof SqlException reason) {
-                    transactions.refuse(transaction, reason);
-                  }
-                })
-                .thenApply(_ -> {
-                  Failpoints.reach("commit.prepared");
-                  return Done.DONE;
-                }));
+  public CompletableFuture<Vote> prepareRider(Step step, Prepared.Rider rider) {
+    CompletableFuture<Vote> earlier = earlierVote(step.transaction());
+    return earlier != null ? earlier : prepare(transactions.enter(step), List.of(), rider);
   }
 
   public CompletableFuture<Position> conclude(Conclude request) {
@@ -82,22 +66,13 @@ public final class Participation {
     term.stamps().raiseTo(request.stamp());
     TransactionId id = request.transaction();
     ShardTransaction transaction = transactions.find(id);
-    CompletableFuture<?> applied;
-    if (transaction != null && transaction.stage() == ShardTransaction.Stage.LOGGED) {
-      Failpoints.reach("commit.concluding");
-      applied =
-          term.propose(
-                  new ShardCommand.Conclude(
-                      id, request.commit(), term.epochMillis(), request.stamp()))
-              .thenRun(() -> {
-                if (request.commit()) {
-                  transactions.committed(transaction, request.stamp());
-                } else {
-                  transactions.end(transaction);
-                }
-              });
+    CompletableFuture<Void> applied;
+    if (transaction != null && transactions.isPrepared(transaction)) {
+      applied = transaction.answers().concludeOnce(() -> conclude(transaction, request));
     } else {
-      if (transaction != null && !request.commit()) {
+      if (transaction != null
+          && !request.commit()
+          && transaction.stage() != ShardTransaction.Stage.LOGGED) {
         transactions.end(transaction);
       }
       applied = term.confirm();
@@ -108,26 +83,63 @@ public final class Participation {
     });
   }
 
-  public void tick() {
-    for (ShardTransaction transaction : transactions.prepared()) {
-      Prepared record = term.state().prepared().get(transaction.id());
-      if (record != null
-          && record.rider() == null
-          && transaction.countIdleTick() >= INQUIRY_TICKS
-          && inquiring.add(transaction.id())) {
-        inquire(transaction.id(), record.decider())
-            .thenRun(() -> inquiring.remove(transaction.id()));
-      }
-    }
+  private CompletableFuture<Void> conclude(ShardTransaction transaction, Conclude request) {
+    Failpoints.reach("commit.concluding");
+    return committer
+        .conclude(transaction, request.commit(), request.stamp())
+        .thenRun(() -> Failpoints.reach("commit.concluded"));
   }
 
-  /** Asks the decider, and aborts if it says so. Completes whatever comes of that. */
-  CompletableFuture<?> inquire(TransactionId id, int decider) {
-    return term.call(decider, new PeerRequests.Inquire(id), Router.PATIENCE)
-        .thenCompose(verdict ->
-            verdict == Verdict.ABORTED
-                ? conclude(Conclude.abort(id))
-                : CompletableFuture.completedFuture(null))
-        .exceptionally(_ -> null);
+  private @Nullable CompletableFuture<Vote> earlierVote(TransactionId id) {
+    Prepared record = term.state().prepared().get(id);
+    if (record != null) {
+      return CompletableFuture.completedFuture(prepared(record.stamp()));
+    }
+    Receipt receipt = term.state().receiptOf(id);
+    if (receipt != null) {
+      return CompletableFuture.completedFuture(committed(id, receipt.position()));
+    }
+    ShardTransaction known = transactions.find(id);
+    return known == null ? null : known.answers().vote();
+  }
+
+  private CompletableFuture<Vote> prepare(
+      ShardTransaction transaction, List<Integer> others, Prepared.@Nullable Rider rider) {
+    Failpoints.reach("commit.preparing");
+    return answer(
+        transaction,
+        committer
+            .prepare(transaction, others, rider)
+            .thenApply(stamp -> {
+              Failpoints.reach("commit.prepared");
+              return prepared(stamp);
+            }));
+  }
+
+  private CompletableFuture<Vote> commit(ShardTransaction transaction, List<Integer> others) {
+    return answer(
+        transaction,
+        committer
+            .commit(transaction, null, others)
+            .thenApply(position -> committed(transaction.id(), position)));
+  }
+
+  private CompletableFuture<Vote> answer(ShardTransaction transaction, CompletableFuture<Vote> vote) {
+    return transaction
+        .answers()
+        .answerVoteWith(
+            vote.whenComplete((_, failure) -> {
+              if (failure != null && Futures.cause(failure) instanceof SqlException reason) {
+                transactions.refuse(transaction, reason);
+              }
+            }));
+  }
+
+  private Vote prepared(long stamp) {
+    return new Vote(Vote.State.PREPARED, stamp, StatementRequests.NO_POSITION, cuts.seen());
+  }
+
+  private Vote committed(TransactionId id, long position) {
+    return new Vote(Vote.State.COMMITTED, term.state().stampOf(id), position, cuts.seen());
   }
 }

@@ -87,11 +87,19 @@ final class RowWork {
     return plan.operation() instanceof Operation.Select && arguments.satisfiedBy(count);
   }
 
+  boolean waitsForLocks() {
+    return locking() == Locking.WAIT;
+  }
+
+  private Locking locking() {
+    return plan.operation() instanceof Operation.Select select ? select.locking() : Locking.WAIT;
+  }
+
   /** Returns whether to go on without a row that is locked, or throws if that is an error. */
   boolean skipsLockedRows() {
-    Locking locking =
-        plan.operation() instanceof Operation.Select select ? select.locking() : Locking.WAIT;
-    if (locking == Locking.NOWAIT) {
+    Locking locking = locking();
+
+if (locking == Locking.NOWAIT) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE,
           "could not obtain lock on row in relation \"" + rules.table().name() + "\"");

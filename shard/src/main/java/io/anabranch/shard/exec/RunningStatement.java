@@ -157,8 +157,11 @@ final class RunningStatement implements ShardTransaction.Running {
     if (arguments.begun() instanceof Begun.AtStamp(long stamp)) {
       after(term.stamps().fence(stamp), _ -> findInPast(compiled, new ReadAt(stamp, false)));
     } else {
+      Operation.Source source = compiled.plan().source();
       after(
-          transactions.preparedWrites(statement, compiled.plan().source()),
+          namesItsRows(compiled)
+              ? transactions.preparedWritesFinal(statement, source)
+              : transactions.preparedWrites(statement, source),
           _ -> find(compiled, reads.present(statement.database())));
     }
   }
@@ -183,14 +186,20 @@ final class RunningStatement implements ShardTransaction.Running {
             source.table(),
             arguments,
             view.logIndex());
-    boolean sorts =
-        compiled.plan().operation() instanceof Operation.Select select && !select.order().isEmpty();
-    if (arguments.ranges().isEmpty() && !sorts && !(arguments.begun() instanceof Begun.AtStamp)) {
+    if (namesItsRows(compiled)) {
       take(source.reverse() ? arguments.keys().reversed() : arguments.keys());
     } else {
       scan = reads.scan(view, statement, compiled, transaction);
       take(List.of());
     }
+  }
+
+  /** Returns whether its candidates are its keys, so that it needs no scan of the applied rows. */
+  private boolean namesItsRows(Compiler.OnTable compiled) {
+    Arguments arguments = statement.arguments();
+    boolean sorts =
+        compiled.plan().operation() instanceof Operation.Select select && !select.order().isEmpty();
+    return arguments.ranges().isEmpty() && !sorts && !(arguments.begun() instanceof Begun.AtStamp);
   }
 
   private void take(List<Bytes> newItems) {
@@ -261,6 +270,12 @@ final class RunningStatement implements ShardTransaction.Running {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
     } catch (LockTable.Busy busy) {
+      CompletableFuture<Void> concluded =
+          rows.waitsForLocks() ? null : transactions.preparedHolder(busy.key());
+      if (concluded != null) {
+        after(concluded, _ -> workOnItems());
+        return false;
+      }
       if (!rows.skipsLockedRows()) {
         awaitedItem = item;
         awaitLock(busy.key(), this::workOnItems);
@@ -278,6 +293,9 @@ final class RunningStatement implements ShardTransaction.Running {
         acquired++;
       } else if (waits) {
         awaitLock(lock, () -> lockAdvisory(true));
+        return;
+      } else if (transactions.preparedHolder(lock) instanceof CompletableFuture<Void> concluded) {
+        after(concluded, _ -> lockAdvisory(false));
         return;
       }
     }

@@ -57,16 +57,10 @@ public final class Succession {
 
   /** Saves what is open, or returns false if the handover is not worth the pause. */
   public CompletableFuture<Boolean> prepare(HandoverCause cause) {
-    if (cause.canWait() && (isHeavy(behind()) || replaying())) {
-      return CompletableFuture.completedFuture(false);
-    }
-    long deadlineNanos = term.nanos() + HEAVY_PATIENCE.toNanos();
-    return cause == HandoverCause.TROUBLE
-        ? prepare(cause, deadlineNanos)
-        : SuccessorConnections.open(term).thenCompose(_ -> prepare(cause, deadlineNanos));
+    return prepare(cause, term.nanos() + HEAVY_PATIENCE.toNanos());
   }
 
-  public void tick() {
+public void tick() {
     leavingTicks = Math.max(0, leavingTicks - 1);
     List<ShardTransaction> all = transactions.all();
     long held = all.stream().mapToLong(Succession::savedWeight).sum();

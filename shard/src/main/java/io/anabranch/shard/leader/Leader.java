@@ -1,14 +1,14 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.shard.commit.Decisions;
+import io.anabranch.shard.commit.Outcomes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.shard.commit.Committer;
-import io.anabranch.shard.commit.Coordinator;
 import io.anabranch.shard.commit.Cuts;
-import io.anabranch.shard.commit.PairCommit;
 import io.anabranch.shard.commit.Participation;
 import io.anabranch.shard.commit.WriteTimes;
 import io.anabranch.shard.exec.Cursors;
@@ -55,9 +55,10 @@ public final class Leader {
   final Queries queries;
   final PastQueries pastQueries;
   final Statements statements;
-  final Coordinator coordinator;
+  
   final Participation participation;
-  final PairCommit pairs;
+  final Outcomes outcomes;
+  final Decisions decisions;
   final Deadlocks deadlocks;
   final Switches switches;
   final Riders riders;
@@ -84,9 +85,10 @@ public final class Leader {
     var committer = new Committer(term, transactions, gates, cuts, writeTimes);
     succession = new Succession(term, transactions);
     statements = new Statements(term, transactions, reads, committer, cuts, succession);
-    coordinator = new Coordinator(term, transactions, committer, cuts);
+    
     participation = new Participation(term, transactions, committer, cuts);
-    pairs = new PairCommit(term, transactions, participation, cuts);
+    outcomes = new Outcomes(term, transactions, participation, cuts);
+    decisions = new Decisions(term);
     deadlocks = new Deadlocks(term, transactions);
     orphans = new Orphans(term, transactions);
     riders = new Riders(term, transactions, participation, cuts);
@@ -180,8 +182,8 @@ public final class Leader {
     orphans.tick();
     succession.tick();
 
-    coordinator.tick();
-    participation.tick();
+    outcomes.tick();
+    decisions.tick();
     riders.tick();
     deadlocks.tick();
     writeTimes.tick();

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.protocol.sql.CommitRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -16,7 +17,6 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
-import io.anabranch.shard.failover.SuccessorConnections;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.LocalShard;
@@ -107,15 +107,10 @@ public final class LeaderEndpoints {
         StatementRequests.Rollback.class,
         gateways,
         (leader, request) -> leader.statements.rollback(request));
-    serve(
-        StatementRequests.Commit.class,
-        gateways,
-        (leader, request) -> leader.coordinator.commit(request));
-    serve(
-        StatementRequests.CommitPair.class,
-        gateways,
-        (leader, request) -> leader.pairs.commit(request));
-    serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders.ride(request));
+    serve(CommitRequests.Commit.class, gateways, (leader, request) -> leader.participation.vote(request));
+    serve(CommitRequests.Conclude.class, gateways, (leader, request) -> leader.participation.conclude(request));
+
+serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders.ride(request));
     serveAtOnce(
         StatementRequests.KeepAlive.class,
         gateways,
@@ -127,16 +122,10 @@ public final class LeaderEndpoints {
         ShardRequests.ReadSchema.class,
         NodeKind.ANY,
         (term, request) -> term.database(request.database()).schema());
-    read(
-        ShardRequests.ReadPosition.class,
-        NodeKind.ANY,
-        (term, request) -> {
-          term.database(request.database());
-          return new Position(shard.role().position(request.database()));
-        });
+    serve(ShardRequests.ReadPosition.class, NodeKind.ANY, LeaderEndpoints::position);
   }
 
-  /** A replica serves these whether or not it still leads. */
+/** A replica serves these whether or not it still leads. */
   private void serveCursors(Cursors cursors, Set<NodeKind> gateways) {
     serveOnLoop(StatementRequests.Fetch.class, gateways, cursors::fetch);
     serveOnLoop(
@@ -171,27 +160,10 @@ public final class LeaderEndpoints {
   }
 
   private void serveShards(Set<NodeKind> shards) {
-    serve(
-        PeerRequests.Prepare.class,
-        shards,
-        (leader, request) -> leader.participation.prepare(request));
-    serve(
-        PeerRequests.Decide.class, shards, (leader, request) -> leader.coordinator.decide(request));
-    serve(
-        PeerRequests.Conclude.class,
-        shards,
-        (leader, request) -> leader.participation.conclude(request));
-    serve(
-        PeerRequests.Inquire.class,
-        shards,
-        (leader, request) -> leader.coordinator.inquire(request));
-    serve(
-        PeerRequests.Greet.class,
-        shards,
-        (leader, request) -> leader.term.onLoop(SuccessorConnections.answer(shard, request)));
-    serveOnLoop(
-        PeerRequests.Meet.class, shards, request -> SuccessorConnections.meet(shard, request));
-    serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
+    serve(PeerRequests.Inquire.class, shards, (leader, request) -> leader.outcomes.inquire(request));
+    serve(PeerRequests.ListPrepared.class, shards, (leader, _) -> leader.decisions.listPrepared());
+
+serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
   }
 
   private void serveSwitches(Set<NodeKind> catalog, Set<NodeKind> deciders) {
@@ -264,9 +236,20 @@ public final class LeaderEndpoints {
         .thenCompose(_ ->
             leader.cuts.stands(request.cutId())
                 ? CompletableFuture.anyOf(
-                    leader.coordinator.drain(), Objects.requireNonNull(leader.cuts.hold()))
+                    leader.outcomes.settleBeforeCut(request.cutId()), Objects.requireNonNull(leader.cuts.hold()))
                 : CompletableFuture.completedFuture(null))
         .thenApply(_ -> new CutRequests.Held(leader.cuts.stands(request.cutId())));
+  }
+
+  /** An acknowledged commit has no position until it is concluded. */
+  private static CompletableFuture<Position> position(Leader leader, ShardRequests.ReadPosition request) {
+    return leader
+        .outcomes
+        .settleAcknowledged(request.database())
+        .thenApply(_ -> {
+          leader.term.database(request.database());
+          return new Position(leader.term.shard().role().position(request.database()));
+        });
   }
 
   private static CompletableFuture<Leased> lease(Leader leader, ShardRequests.Lease request) {

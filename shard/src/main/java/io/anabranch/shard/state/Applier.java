@@ -138,6 +138,9 @@ public final class Applier {
         conclude.commit()
             ? OptionalLong.of(Objects.requireNonNullElse(conclude.stamp(), 0L))
             : OptionalLong.empty());
+    if (conclude.commit() && prepared.vote() != null) {
+      state.decisions().put(batch, id, new ShardState.Decision(prepared.others(), conclude.stamp()));
+    }
     if (conclude.commit() && role.database(prepared.database()) != null) {
       long position =
           write(batch, id, prepared.database(), prepared.changes(), conclude.epochMillis());

@@ -11,12 +11,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction that awaits another shard's decision.
+ * A transaction that has promised to commit here, and awaits its outcome.
  *
+ * @param decider the one shard that knows the outcome, in records that have no vote
  * @param changes always in the database's present schema: a swap translates them
  * @param locks the row and advisory locks that the changes do not imply
  * @param rider set if a schema switch decides it, in place of the decider
  * @param staged all its writes and locks, if it is large; no swap comes while it is prepared
+ * @param vote null for a rider, and in records from before all shards voted at once
  */
 public record Prepared(
     DatabaseId database,
@@ -24,7 +26,20 @@ public record Prepared(
     List<RowChange> changes,
     List<LockKey> locks,
     @Nullable Rider rider,
-    @Nullable StagedWrites staged) {
+    @Nullable StagedWrites staged,
+    @Nullable Vote vote) {
+  /** This shard's part of the outcome: the transaction commits if the others have voted too. */
+  public record Vote(List<Integer> others, long stamp) {}
+
+  /** Returns the shards whose logs hold the rest of the outcome. */
+  public List<Integer> others() {
+    return vote == null ? List.of(decider) : vote.others();
+  }
+
+  /** Returns the lowest stamp that it may commit with. */
+  public long stamp() {
+    return vote == null ? 0 : vote.stamp();
+  }
 
   /**
    * Ties a transaction to the switch of its own DDL.
@@ -48,7 +63,7 @@ public record Prepared(
     List<RowChange> all =
         Stream.concat(translated.changes.stream(), rider.firstRows().stream()).toList();
     return new Prepared(
-        database, decider, all, translated.locks, new Rider(switchId, List.of(), true), staged);
+        database, decider, all, translated.locks, new Rider(switchId, List.of(), true), staged, vote);
   }
 
   /** Returns whether it wrote or locked rows of a table that a swap changes. */
@@ -74,7 +89,7 @@ public record Prepared(
       }
     }
     List<LockKey> kept = locks.stream().filter(lock -> survives(lock, translation)).toList();
-    return new Prepared(database, decider, translated, kept, rider, staged);
+    return new Prepared(database, decider, translated, kept, rider, staged, vote);
   }
 
   private static boolean survives(LockKey lock, Translation translation) {

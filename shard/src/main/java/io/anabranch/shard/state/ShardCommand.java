@@ -29,8 +29,7 @@ public sealed interface ShardCommand {
   }
 
   /**
-   * Commits a transaction's changes here, or else what it has staged, and records its outcome. With
-   * other participants, it is also the decision that they commit.
+   * Commits a transaction's changes here, or else what it has staged, and records its outcome. With other shards, it is the last of their votes.
    *
    * @param reply what to tell a gateway that repeats an autocommit statement
    */
@@ -44,7 +43,7 @@ public sealed interface ShardCommand {
       long epochMillis)
       implements Transactional {}
 
-  /** Promises to commit if the deciding shard does. */
+  /** Votes to commit, if all of the transaction's other shards do. */
   @WireTag(0x3b10c8)
   record Prepare(TransactionId transaction, Prepared prepared) implements Transactional {}
 
@@ -64,9 +63,9 @@ public sealed interface ShardCommand {
       implements Transactional {}
 
   /**
-   * Commits or aborts a prepared transaction, as the deciding shard said.
+   * Commits or aborts a prepared transaction, whose outcome is certain.
    *
-   * @param stamp the stamp of the decision; null in entries from before there were stamps
+   * @param stamp the stamp of the commit; null in entries from before there were stamps
    */
   @WireTag(0x8b2d04)
   record Conclude(TransactionId transaction, boolean commit, long epochMillis, @Nullable Long stamp)
@@ -79,7 +78,7 @@ public sealed interface ShardCommand {
   @WireTag(0x5741a0)
   record Advance(long stamp) implements Transactional {}
 
-  /** Drops decisions that every participant has applied, and outcomes older than the time. */
+  /** Drops decisions that no shard will ask for, and outcomes older than the time. */
   @WireTag(0x07f234)
   record Forget(List<TransactionId> decisions, long outcomesBeforeEpochMillis)
       implements Transactional {}

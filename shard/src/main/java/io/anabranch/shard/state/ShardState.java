@@ -22,7 +22,7 @@ public final class ShardState {
   public record Marker(long cutId, long position, boolean valid) {}
 
   /**
-   * The shards that must still be told that a transaction committed.
+   * Says that a transaction committed, for as long as one of its other shards may have to ask.
    *
    * @param stamp null in records from before there were stamps
    */
@@ -179,7 +179,7 @@ public final class ShardState {
     return Objects.requireNonNullElse(stamp.get(Only.VALUE), 0L);
   }
 
-  /** Returns the stamp of a commit that was decided here, while a participant may not know it. */
+  /** Returns the stamp of a commit that is applied here, while another shard may not know it. */
   public long stampOf(TransactionId id) {
     Decision decision = decisions.get(id);
     return decision == null ? 0 : Objects.requireNonNullElse(decision.stamp(), 0L);

@@ -73,6 +73,11 @@ public final class Gates implements CommitGate {
     return attempt == null ? null : attempt.obstacle(transaction, changes);
   }
 
+  @Override
+  public boolean isSwitching(DatabaseId database) {
+    return attempts.containsKey(database);
+  }
+
   /** Returns the end of a reset that is about to discard whatever is written now, if one is. */
   public @Nullable CompletableFuture<Void> resetUnderWay(DatabaseId database) {
     Attempt attempt = attempts.get(database);

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.anabranch.model.change.SchemaChange;
@@ -13,7 +14,6 @@ import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.commit.Participation;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SwitchRecord;
-import io.anabranch.shard.term.PeerRequests.Conclude;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -63,7 +63,7 @@ public final class Riders {
           transactions.beginIfNew(request.step(), request.database());
           return participation.prepareRider(
               request.step(), new Prepared.Rider(request.switchId(), rows, false));
-        });
+        }).thenApply(_ -> Done.DONE);
   }
 
   /** Concludes those whose switch has ended here. */

@@ -19,46 +19,37 @@ import org.jspecify.annotations.Nullable;
 public final class PeerRequests {
   private PeerRequests() {}
 
-  /**
-   * Asks a participant to promise that it can commit. It answers with the lowest stamp it accepts.
-   */
-  public record Prepare(StatementRequests.Step step, int decider) implements Request<Stamp> {}
+  /** Asks another of a prepared transaction's shards for its vote. */
+  public record Inquire(TransactionId transaction) implements Request<Verdict> {}
 
   /**
-   * Asks for a decision, from the only participant, which has prepared. The answer has the deciding
-   * shard's position alone.
+   * What one shard knows of a transaction.
    *
-   * @param stamp the lowest stamp that the participant accepts
+   * @param stamp that of its vote, or of the commit
+   * @param markedCut the newest cut whose marker it has logged
+   * @param heldCut the cut for which it holds votes back, or 0
    */
-  public record Decide(StatementRequests.Commit commit, long stamp)
-      implements Request<StatementRequests.Committed> {}
-
-  /** Tells a participant the decision. The answer is its position, if it wrote. */
-  public record Conclude(TransactionId transaction, boolean commit, long cutId, long stamp)
-      implements Request<ShardRequests.Position> {
-    public static Conclude abort(TransactionId transaction) {
-      return new Conclude(transaction, false, 0, 0);
+  public record Verdict(State state, long stamp, long markedCut, long heldCut) {
+    public enum State {
+      /** It has not voted, and still may. */
+      @WireTag(0xef002a)
+      OPEN,
+      @WireTag(0x7d3a41)
+      PREPARED,
+      @WireTag(0x48f6bc)
+      COMMITTED,
+      /** It has no vote in its log, and can never log one. */
+      @WireTag(0x39cf9b)
+      ABORTED
     }
   }
 
-  /** Asks the deciding shard what became of a transaction. */
-  public record Inquire(TransactionId transaction) implements Request<Verdict> {}
+  /** Asks which transactions a shard has prepared and not concluded. */
+  public record ListPrepared() implements Request<PreparedIds> {}
 
-  /** A deciding shard's answer. It tells of a commit by {@link Conclude} itself. */
-  public enum Verdict {
-    @WireTag(0x39cf9b)
-    ABORTED,
-    @WireTag(0xef002a)
-    WAIT
-  }
+  public record PreparedIds(List<TransactionId> transactions) {}
 
-  /** Asks a follower, which may soon lead, to connect with the leaders of other shards. */
-  public record Meet(List<Integer> shards) implements Request<Done> {}
-
-  /** Asks a leader to connect with the sender, a replica of the given shard. */
-  public record Greet(NodeId from, int shard) implements Request<Done> {}
-
-  /** Asks who waits for whom. */
+/** Asks who waits for whom. */
   public record ListWaits() implements Request<Waits> {}
 
   /** One wait for a lock. Its number tells it from any other wait of the same two. */

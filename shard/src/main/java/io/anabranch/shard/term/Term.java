@@ -33,7 +33,7 @@ public final class Term {
   private final long number;
   private final LocalShard shard;
   private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
-  private final Set<Integer> partners = new TreeSet<>();
+  
   private final Stamps stamps = new Stamps(this);
   private long bytesInFlight;
   private boolean ended;
@@ -152,13 +152,8 @@ public final class Term {
 
   /** Sends a request to the leader of a shard of this cluster. */
   public <R> CompletableFuture<R> call(int to, Request<R> request, Duration patience) {
-    partners.add(to);
+    
     return onLoop(shard.router().call(to, request, patience));
-  }
-
-  /** Returns the other shards that this leader has called. */
-  public List<Integer> partners() {
-    return partners.stream().filter(other -> other != shard.shard()).toList();
   }
 
   public void end() {

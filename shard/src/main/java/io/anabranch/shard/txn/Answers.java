@@ -1,21 +1,21 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.protocol.sql.CommitRequests.Vote;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
-import io.anabranch.protocol.sql.StatementRequests.Committed;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answers to a transaction's present statement, its prepare and its commit. A request that is
+ * The answers to a transaction's present statement, its vote and its conclusion. A request that is
  * repeated gets the answer of its first copy.
  */
 public final class Answers {
   private @Nullable CompletableFuture<Answer> statement;
-  private @Nullable CompletableFuture<Done> prepare;
-  private @Nullable CompletableFuture<Committed> commit;
+  private @Nullable CompletableFuture<Vote> vote;
+  private @Nullable CompletableFuture<Void> conclusion;
 
   /**
    * The latest request that waits for the statement, which is told to ask again if that is slow.
@@ -62,21 +62,21 @@ public final class Answers {
     repeated |= copyWasRepeat;
   }
 
-  public @Nullable CompletableFuture<Done> prepare() {
-    return prepare;
+  public @Nullable CompletableFuture<Vote> vote() {
+    return vote;
   }
 
-  public CompletableFuture<Done> answerPrepareWith(CompletableFuture<Done> answer) {
-    prepare = answer;
+  public CompletableFuture<Vote> answerVoteWith(CompletableFuture<Vote> answer) {
+    vote = answer;
     return answer;
   }
 
-  public @Nullable CompletableFuture<Committed> commit() {
-    return commit;
+  /** Returns the end of its conclusion, and starts that if nobody has. */
+  public CompletableFuture<Void> concludeOnce(Supplier<CompletableFuture<Void>> start) {
+    if (conclusion == null) {
+      conclusion = start.get();
+    }
+    return conclusion;
   }
 
-  public CompletableFuture<Committed> answerCommitWith(CompletableFuture<Committed> answer) {
-    commit = answer;
-    return answer;
-  }
 }

@@ -6,8 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.protocol.sql.TransactionId;
 
 /**
- * Why the latest commits were refused. The shard that asked may change its leader before it hears
- * the answer, and the client must still learn the real cause when the next one asks again.
+ * Why the latest commits were refused. The answer may be lost, and the client must still learn the real cause when its gateway asks again.
  */
 final class Refusals {
   private static final int MAX_KEPT = 1000;

@@ -57,6 +57,7 @@ public final class ShardTransaction {
   private final SaveState saveState = new SaveState();
   private final Set<TableId> tables = new LinkedHashSet<>();
   private final List<Translation> missedSwaps = new ArrayList<>(0);
+  private final CompletableFuture<Void> rowsFinal = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   private Stage stage = Stage.OPEN;
@@ -167,8 +168,13 @@ public final class ShardTransaction {
     }
   }
 
+  /** Completes once the next writers of its rows can find them as they will stay, or it has ended. */
+  public CompletableFuture<Void> rowsFinal() {
+    return rowsFinal;
+  }
+
   /** Completes once it has ended and its locks are free. */
-  CompletableFuture<Void> ended() {
+  public CompletableFuture<Void> ended() {
     return ended;
   }
 
@@ -298,7 +304,7 @@ public final class ShardTransaction {
     lockWaitNanos += nanos;
   }
 
-  /** Returns whether another shard has prepared it, and has asked for the decision. */
+  /** Returns whether another shard has prepared it, and has asked for its vote. */
   public boolean isAwaitedElsewhere() {
     return awaitedElsewhere;
   }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.txn;
 
+import java.util.function.Function;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
@@ -83,7 +84,7 @@ public final class Transactions {
           ShardTransaction transaction = add(id, record.database(), false);
           transaction.logged();
           transaction.moves().inherit();
-          transaction.answers().answerPrepareWith(CompletableFuture.completedFuture(Done.DONE));
+          
           prepared.add(transaction);
           stagedLocks.update(transaction, record.staged());
           restore(transaction, record);
@@ -178,6 +179,10 @@ public final class Transactions {
   /** Returns those whose prepare is proposed, and whose conclusion is not yet applied. */
   public List<ShardTransaction> prepared() {
     return List.copyOf(prepared);
+  }
+
+  public boolean isPrepared(ShardTransaction transaction) {
+    return prepared.contains(transaction);
   }
 
   public void notePrepared(ShardTransaction transaction) {
@@ -311,20 +316,43 @@ public final class Transactions {
     } else {
       free(transaction);
     }
+    transaction.rowsFinal().complete(null);
     transaction.ended().complete(null);
   }
 
   /**
    * Completes once the prepared transactions that wrote what a statement reads have ended. One may
-   * be visible on another shard already, and must not seem to come undone here.
+   * be acknowledged already, or visible on another shard, and must not seem to come undone here.
    */
   public CompletableFuture<Void> preparedWrites(Statement statement, Operation.Source source) {
-    return endsOfPrepared(transaction ->
-        transaction.database().equals(statement.database())
-            && mayMeet(transaction, source, statement.arguments()));
+    return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::ended);
   }
 
-  private static boolean mayMeet(
+  /** Like {@link #preparedWrites}, for a statement that also finds rows that are not yet applied. */
+  public CompletableFuture<Void> preparedWritesFinal(Statement statement, Operation.Source source) {
+    return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::rowsFinal);
+  }
+
+  /**
+   * Returns the end of a lock's holder if that is prepared, and otherwise null. Its commit may be
+   * acknowledged already, so not even a statement that waits for no lock may report this one.
+   */
+  public @Nullable CompletableFuture<Void> preparedHolder(LockKey key) {
+    ShardTransaction holder = locks.holder(key);
+    Prepared record = holder == null ? null : term.state().prepared().get(holder.id());
+    // Riders and large transactions are acknowledged only once their locks are free.
+    return holder != null && record != null && record.rider() == null && record.staged() == null
+        ? term.onLoop(holder.ended())
+        : null;
+  }
+
+  private static Predicate<ShardTransaction> mayBeMetBy(Statement statement, Operation.Source source) {
+    return transaction ->
+        transaction.database().equals(statement.database())
+            && mayMeet(transaction, source, statement.arguments());
+  }
+
+private static boolean mayMeet(
       ShardTransaction transaction, Operation.Source source, Arguments arguments) {
     StagedWrites staged = transaction.staging().writes();
     return staged != null
@@ -334,22 +362,21 @@ public final class Transactions {
 
   /** Completes once the transactions that are now prepared in a database have ended. */
   public CompletableFuture<Void> preparedIn(DatabaseId database) {
-    return endsOfPrepared(transaction -> transaction.database().equals(database));
+    return awaitPrepared(transaction -> transaction.database().equals(database), ShardTransaction::ended);
   }
 
-  private CompletableFuture<Void> endsOfPrepared(Predicate<ShardTransaction> awaited) {
+  private CompletableFuture<Void> awaitPrepared(
+      Predicate<ShardTransaction> which, Function<ShardTransaction, CompletableFuture<Void>> event) {
     if (prepared.isEmpty()) {
       return NOTHING;
     }
-    CompletableFuture<?>[] ends =
-        prepared.stream()
-            .filter(awaited)
-            .map(transaction -> transaction.ended())
-            .toArray(CompletableFuture<?>[]::new);
-    return ends.length == 0 ? NOTHING : term.onLoop(CompletableFuture.allOf(ends));
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(
+            prepared.stream().filter(which).map(event).toArray(CompletableFuture<?>[]::new));
+    return all.isDone() ? NOTHING : term.onLoop(all);
   }
 
-  /** Carries the transactions of a database over a swap that has just been applied. */
+/** Carries the transactions of a database over a swap that has just been applied. */
   public void swapped(DatabaseId database, SchemaChange change) {
     Schema schema = term.database(database).schema();
     var translation = new Translation(change);

@@ -1,5 +1,19 @@
 package io.anabranch.shard.commit;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.Future;
+import io.anabranch.model.row.RowChange;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.anabranch.base.Bytes;
+import java.util.function.BooleanSupplier;
+import java.util.function.BiFunction;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.term.PeerRequests.Verdict.State;
+import io.anabranch.protocol.sql.CommitRequests.Vote;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,16 +31,11 @@ import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Position;
-import io.anabranch.protocol.sql.StampRequests.Stamp;
-import io.anabranch.protocol.sql.StatementRequests.Commit;
-import io.anabranch.protocol.sql.StatementRequests.Committed;
-import io.anabranch.protocol.sql.StatementRequests.Participant;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.PeerRequests.Conclude;
 import io.anabranch.shard.term.PeerRequests.Verdict;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.OpenTransactions;
@@ -48,7 +57,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Takes commits through the committer, the coordinator and a participant one log entry at a time.
+ * Takes commits through the committer and a participant one log entry at a time.
  * The test plays the log and the other shard, so it can stop between any two steps.
  */
 @Timeout(60)
@@ -56,7 +65,7 @@ class CommitPathTest {
   private static final TransactionId ID = id(1);
   private static final Step COMMIT_STEP = new Step(ID, 0, 2, 1);
   private static final int OTHER = 1;
-  private static final long POSITION_THERE = 77;
+  
   private final SqlException refusal = new SqlException(SqlState.DISK_FULL, "no room");
 
   @TempDir Path folder;
@@ -64,13 +73,17 @@ class CommitPathTest {
   private final Loop loop = scheduler.loop("test");
   private final Storage storage = Storage.start(64 << 20, scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
-  private final CompletableFuture<Stamp> preparedThere = new CompletableFuture<>();
-  private final BlockingQueue<Conclude> concludedThere = new LinkedBlockingQueue<>();
-  private CommitGate gate = (_, _) -> null;
-  private FakeShard shard;
+  private volatile Verdict verdictThere = new Verdict(State.OPEN, 0, 0, 0);
+  private volatile List<TransactionId> preparedThere = List.of();
+  private final AtomicInteger askedThere = new AtomicInteger();
+  private Supplier<CompletableFuture<Void>> gate = () -> null;
+
+private FakeShard shard;
   private Term term;
   private Transactions transactions;
-  private Coordinator coordinator;
+  
+  private Outcomes outcomes;
+  private Decisions decisions;
   private Participation participation;
 
   @BeforeEach
@@ -78,16 +91,10 @@ class CommitPathTest {
     var here = new NodeId("here");
     var there = new NodeId("there");
     Transport other = network.join(there, NodeKind.PRODUCTION_SHARD);
-    other.serve(OTHER, PeerRequests.Prepare.class, NodeKind.ANY, (_, _) -> preparedThere);
-    other.serve(
-        OTHER,
-        Conclude.class,
-        NodeKind.ANY,
-        (_, request) -> {
-          concludedThere.add(request);
-          return completedFuture(new Position(POSITION_THERE));
-        });
-    var router =
+    other.serve(OTHER, PeerRequests.Inquire.class, NodeKind.ANY, (_, _) -> answer(verdictThere));
+    other.serve(OTHER, PeerRequests.ListPrepared.class, NodeKind.ANY, (_, _) -> answer(new PeerRequests.PreparedIds(preparedThere)));
+
+var router =
         new Router(
             network.join(here, NodeKind.PRODUCTION_SHARD),
             scheduler,
@@ -113,22 +120,21 @@ class CommitPathTest {
 
   @Test
   void aCommitIsAnsweredOnlyOnceItIsAppliedAndARepeatLogsNothing() {
-    CompletableFuture<Committed> first = commit(List.of());
-    CompletableFuture<Committed> repeat = commit(List.of());
+    CompletableFuture<Vote> first = commit(List.of());
+    CompletableFuture<Vote> repeat = commit(List.of());
     assertThat(first).isNotDone();
     assertThat(pending()).singleElement().isInstanceOf(ShardCommand.Commit.class);
 
     run(shard.raft()::applyAll);
 
     assertThat(List.of(first, repeat, commit(List.of())))
-        .allSatisfy(answer -> assertThat(answer.join().positions()).isEqualTo(Map.of(0, 1L)));
+        .allSatisfy(answer -> assertThat(answer.join().position()).isOne());
     assertThat(pending()).isEmpty();
   }
 
   @Test
   void aRefusedCommitLogsNothingAndLeavesNoRowForTheNextWriter() {
-    gate =
-        (_, _) -> {
+    gate = () -> {
           throw refusal;
         };
 
@@ -142,12 +148,11 @@ class CommitPathTest {
   @Test
   void aCommitThatWaitedIsCheckedAgain() {
     var open = new CompletableFuture<Void>();
-    gate = (_, _) -> open;
-    CompletableFuture<Committed> answer = commit(List.of());
+    gate = () -> open;
+    CompletableFuture<Vote> answer = commit(List.of());
     assertThat(rowIsFree()).isFalse();
 
-    gate =
-        (_, _) -> {
+    gate = () -> {
           throw refusal;
         };
     run(() -> open.complete(null));
@@ -161,7 +166,7 @@ class CommitPathTest {
     commit(List.of());
     changeLeader(true);
 
-    assertThat(commit(List.of()).join().positions()).isEqualTo(Map.of(0, 1L));
+    assertThat(commit(List.of()).join().position()).isOne();
     assertThat(pending()).isEmpty();
   }
 
@@ -171,62 +176,133 @@ class CommitPathTest {
     changeLeader(false);
 
     assertThatThrownBy(() -> commit(List.of())).rootCause().hasMessageContaining("a shard lost it");
-    assertThat(verdict()).isEqualTo(Verdict.ABORTED);
+    assertThat(verdict()).isEqualTo(State.ABORTED);
     assertThat(position()).isZero();
   }
 
   @Test
-  void nothingIsDecidedBeforeTheOtherShardHasPreparedOrToldBeforeItIsApplied() throws Exception {
-    CompletableFuture<Committed> answer = commit(List.of(new Participant(OTHER, COMMIT_STEP)));
-    assertThat(pending()).isEmpty();
-    assertThat(verdict()).isEqualTo(Verdict.WAIT);
-
-    preparedThere.complete(new Stamp(9));
-    awaitProposal();
-    assertThat(concludedThere).isEmpty();
+  void aVoteIsGivenOnlyOnceItIsAppliedAndKeepsItsStampUnderTheNextLeader() {
+    run(() -> term.stamps().raiseTo(5));
+    CompletableFuture<Vote> vote = commit(List.of(OTHER));
+    assertThat(vote).isNotDone();
+    changeLeader(true);
+    run(() -> term.stamps().raiseTo(8));
     run(shard.raft()::applyAll);
 
-    assertThat(answer.join().positions()).isEqualTo(Map.of(0, 1L, OTHER, POSITION_THERE));
-    Conclude told = concludedThere.poll(30, SECONDS);
-    assertThat(told.commit()).isTrue();
-    assertThat(told.stamp()).isEqualTo(answer.join().stamp()).isGreaterThanOrEqualTo(9);
+    assertThat(commit(List.of(OTHER)).join()).extracting(Vote::state, Vote::stamp).containsExactly(Vote.State.PREPARED, 5L);
+    assertThat(verdict()).isEqualTo(State.PREPARED);
+    assertThat(pending()).isEmpty();
   }
 
   @Test
-  void aShardThatRefusesToPrepareAbortsTheWhole() throws Exception {
-    CompletableFuture<Committed> answer = commit(List.of(new Participant(OTHER, COMMIT_STEP)));
-    preparedThere.completeExceptionally(refusal);
+  void aMissingVoteIsCalledAbortedOnlyOnceNoLeaderCanGiveIt() {
+    assertThat(verdict()).isEqualTo(State.OPEN);
+    run(() -> transactions.saves().save(transactions.find(ID)));
+    run(shard.raft()::applyAll);
+    run(() -> transactions.rollBack(ID));
 
-    assertThatThrownBy(answer::join).hasMessageContaining("no room");
-    assertThat(concludedThere.poll(30, SECONDS)).isEqualTo(Conclude.abort(ID));
+    CompletableFuture<Verdict> verdict = get(() -> outcomes.inquire(new PeerRequests.Inquire(ID)));
+    run(() -> {});
+    assertThat(verdict).as("while the log still holds a copy").isNotDone();
+    run(shard.raft()::applyAll);
+    assertThat(verdict.join().state()).isEqualTo(State.ABORTED);
+    changeLeader(true);
+    assertThatThrownBy(() -> commit(List.of(OTHER))).rootCause().hasMessageContaining("lost it");
+  }
+
+  @Test
+  void aPreparedTransactionWaitsForAnOpenVoteAndCommitsAtTheHighestStamp() {
+    prepare();
+    tickUntil(() -> askedThere.get() > 1);
     assertThat(pending()).isEmpty();
+
+    verdictThere = new Verdict(State.PREPARED, 9, 0, 0);
+    tickUntil(() -> position() == 1);
+    assertThat(get(() -> outcomes.inquire(new PeerRequests.Inquire(ID))).join())
+        .isEqualTo(new Verdict(State.COMMITTED, 9, 0, 0));
     assertThat(rowIsFree()).isTrue();
   }
 
   @Test
-  void theNextLeaderTellsADecisionThatItsPredecessorCouldNot() throws Exception {
-    preparedThere.complete(new Stamp(0));
-    commit(List.of(new Participant(OTHER, COMMIT_STEP)));
-    awaitProposal();
+  void aPreparedTransactionAbortsOnceAnotherVoteIsFenced() {
+    prepare();
+    verdictThere = new Verdict(State.ABORTED, 0, 0, 0);
+    tickUntil(this::rowIsFree);
+
+    assertThat(position()).isZero();
+    assertThat(verdict()).isEqualTo(State.ABORTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMITTED, 1", "ABORTED, 0"})
+  void aRecordWithADeciderAndNoVoteFollowsThatDecider(State decided, long position) {
+    run(() -> {
+      List<RowChange> changes = transactions.find(ID).writes().changes();
+      var record = new Prepared(DatabaseId.PRODUCTION, OTHER, changes, List.of(), null, null, null);
+      term.propose(new ShardCommand.Prepare(ID, record));
+    });
     changeLeader(true);
-    assertThat(verdict()).isEqualTo(Verdict.WAIT);
+    assertThat(rowIsFree()).isFalse();
 
-    run(coordinator::tick);
+    verdictThere = new Verdict(decided, 0, 0, 0);
+    tickUntil(() -> get(() -> shard.state().prepared().all().isEmpty()));
+    assertThat(position()).isEqualTo(position);
+  }
 
-    assertThat(concludedThere.poll(30, SECONDS).commit()).isTrue();
+  @Test
+  void aCommitIsRememberedForAsLongAsAnotherShardIsPreparedForIt() {
+    prepare();
+    preparedThere = List.of(ID);
+    run(() -> participation.conclude(new Conclude(ID, true, 0, 0)));
+    changeLeader(true);
+    tickUntil(() -> askedThere.get() > 1);
+    assertThat(verdict()).isEqualTo(State.COMMITTED);
+
+    preparedThere = List.of();
+    tickUntil(() -> get(() -> shard.state().decisions().all().isEmpty()));
+    assertThat(commit(List.of(OTHER)).join().state()).isEqualTo(Vote.State.COMMITTED);
+  }
+
+  @Test
+  void aCutWaitsForAPreparedTransactionUnlessAnotherShardHoldsItsVoteForThatCut() {
+    prepare();
+    verdictThere = new Verdict(State.OPEN, 0, 0, 6);
+    CompletableFuture<Void> settled = get(() -> outcomes.settleBeforeCut(7));
+    tickUntil(() -> askedThere.get() > 5 || settled.isDone());
+    assertThat(settled.state()).isNotEqualTo(Future.State.SUCCESS);
+
+    verdictThere = new Verdict(State.OPEN, 0, 0, 7);
+    get(() -> outcomes.settleBeforeCut(7)).join();
+    verdictThere = new Verdict(State.PREPARED, 0, 7, 0);
+    tickUntil(() -> position() == 2);
+    assertThat(get(() -> shard.state().marker().position())).as("the marker comes first").isOne();
+  }
+
+  @Test
+  void aRowPassesOnOnceItsConclusionIsProposed() {
+    prepare();
+    assertThat(rowIsFree()).isFalse();
+    CompletableFuture<Position> concluded = get(() -> participation.conclude(new Conclude(ID, true, 0, 0)));
+
+    assertThat(rowIsFree()).isTrue();
+    assertThat(get(() -> OpenTransactions.isPassedOn(transactions, "key"))).isTrue();
+    assertThat(concluded).isNotDone();
+    run(shard.raft()::applyAll);
+    assertThat(concluded.join().value()).isOne();
+    assertThat(get(() -> OpenTransactions.isPassedOn(transactions, "key"))).isFalse();
   }
 
   @Test
   void aPreparedRowStaysLockedUnderTheNextLeaderUntilItsConclusionIsApplied() {
-    run(() -> participation.prepare(new PeerRequests.Prepare(COMMIT_STEP, OTHER)));
+    commit(List.of(OTHER));
     changeLeader(true);
+
     CompletableFuture<Position> concluded =
         get(() -> participation.conclude(new Conclude(ID, true, 0, 0)));
     assertThat(rowIsFree()).isFalse();
     assertThat(position()).isZero();
 
     run(shard.raft()::applyAll);
-
     assertThat(concluded.join().value()).isOne();
     assertThat(rowIsFree()).isTrue();
   }
@@ -235,18 +311,25 @@ class CommitPathTest {
     term = new Term(number, shard);
     transactions = new Transactions(term);
     var cuts = new Cuts(term);
-    var committer =
-        new Committer(
-            term,
-            transactions,
-            (transaction, changes) -> gate.obstacle(transaction, changes),
-            cuts,
-            new WriteTimes(term));
-    coordinator = new Coordinator(term, transactions, committer, cuts);
+    var noSwitch =
+        new CommitGate() {
+          @Override
+          public CompletableFuture<Void> obstacle(ShardTransaction transaction, List<RowChange> changes) {
+            return gate.get();
+          }
+
+          @Override
+          public boolean isSwitching(DatabaseId database) {
+            return false;
+          }
+        };
+    var committer = new Committer(term, transactions, noSwitch, cuts, new WriteTimes(term));
     participation = new Participation(term, transactions, committer, cuts);
+    outcomes = new Outcomes(term, transactions, participation, cuts);
+    decisions = new Decisions(term);
   }
 
-  private void changeLeader(boolean proposalsSurvive) {
+private void changeLeader(boolean proposalsSurvive) {
     run(() -> {
       term.end();
       transactions.close();
@@ -255,17 +338,26 @@ class CommitPathTest {
     });
   }
 
-  private CompletableFuture<Committed> commit(List<Participant> others) {
-    return get(() ->
-        coordinator.commit(
-            new Commit(COMMIT_STEP, others, Duration.ofMinutes(1), new Seen(0, 0, 0), true)));
+  private CompletableFuture<Vote> commit(List<Integer> others) {
+    Turn turn = others.isEmpty() ? Turn.LAST : Turn.TOGETHER;
+    return get(() -> participation.vote(new Commit(COMMIT_STEP, others, turn, new Seen(0, 0, 0), true)));
   }
 
-  private Verdict verdict() {
-    return get(() -> coordinator.inquire(new PeerRequests.Inquire(ID))).join();
+  private void prepare() {
+    commit(List.of(OTHER));
+    run(shard.raft()::applyAll);
   }
 
-  private boolean rowIsFree() {
+  private State verdict() {
+    return get(() -> outcomes.inquire(new PeerRequests.Inquire(ID))).join().state();
+  }
+
+  private <T> CompletableFuture<T> answer(T answer) {
+    askedThere.incrementAndGet();
+    return completedFuture(answer);
+  }
+
+private boolean rowIsFree() {
     return get(() -> {
       ShardTransaction rival = transactions.begin(id(2), DatabaseId.PRODUCTION, false);
       boolean free = transactions.locks().tryAcquire(rival, OpenTransactions.lockOf("key"), 1);
@@ -282,13 +374,18 @@ class CommitPathTest {
     return get(shard.raft()::pending);
   }
 
-  private void awaitProposal() {
-    while (pending().isEmpty()) {
+  private void tickUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      run(() -> {
+        outcomes.tick();
+        decisions.tick();
+        shard.raft().applyAll();
+      });
       scheduler.sleep(Duration.ofMillis(1));
     }
   }
 
-  private <T> T get(Supplier<T> task) {
+private <T> T get(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, loop).join();
   }
 

@@ -177,7 +177,7 @@ class ApplierTest {
   void aPreparedTransactionCommitsOnceHoweverOftenItIsConcluded() {
     apply(
         new ShardCommand.Prepare(
-            id(1), new Prepared(DATABASE, 1, oneChange(), List.of(), null, null)));
+            id(1), new Prepared(DATABASE, 1, oneChange(), List.of(), null, null, null)));
     apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
     apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
 

@@ -204,7 +204,7 @@ class VersionsTest {
   private void prepare(int number) {
     apply(
         new ShardCommand.Prepare(
-            id(number), new Prepared(DATABASE, 1, oneChange(), List.of(), null, null)));
+            id(number), new Prepared(DATABASE, 1, oneChange(), List.of(), null, null, null)));
   }
 
   private void apply(ShardCommand command) {

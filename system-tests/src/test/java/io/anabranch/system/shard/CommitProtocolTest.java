@@ -1,5 +1,8 @@
 package io.anabranch.system.shard;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.anabranch.protocol.ShardRequests.ReadPosition;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -15,12 +18,9 @@ import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
-import io.anabranch.protocol.sql.StatementRequests.Commit;
-import io.anabranch.protocol.sql.StatementRequests.CommitPair;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.raft.RaftStatus;
-import io.anabranch.shard.term.PeerRequests.Decide;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 
 /** Locks and commits while messages are lost and leaders change at chosen steps. */
 class CommitProtocolTest extends ShardsTest {
+  private static final NodeId SILENT = new NodeId("silent");
   @AfterEach
   void stopListening() {
     Failpoints.listen(null);
@@ -88,14 +89,14 @@ class CommitProtocolTest extends ShardsTest {
 
   @Test
   void aRefusalIsRepeatedWithItsCause() {
-    Router peer = shards.router(new NodeId("peer"), NodeKind.PRODUCTION_SHARD);
-    var refusals = new ArrayList<Throwable>();
+    Router peer = shards.router(new NodeId("peer"), NodeKind.PRODUCTION_GATEWAY);
+ var refusals = new ArrayList<Throwable>();
     Transaction transaction =
         watching(
                 Commit.class,
                 commit -> {
-                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit, 0))));
-                  refusals.add(catchThrowable(() -> peer.ask(0, new Decide(commit.again(), 0))));
+                  refusals.add(catchThrowable(() -> peer.ask(0, commit)));
+                  refusals.add(catchThrowable(() -> peer.ask(0, commit)));
                 })
             .begin();
     t.set(0, 1, "v", "11").count(transaction);
@@ -233,41 +234,72 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
-  void aCommitIsWholeOrAbsentWhicheverStepLosesEveryLeader() {
-    int expected = 10;
-    for (String step :
-        List.of("commit.prepared", "commit.deciding", "commit.decided", "commit.concluding")) {
-      List<NodeId> leaders = List.of(shards.leader(0), shards.leader(1));
-      var reached = new AtomicBoolean();
-      Failpoints.listen(name -> {
-        if (name.equals(step) && !reached.getAndSet(true)) {
-          shards.lose((from, to) -> leaders.contains(from) || leaders.contains(to));
-        }
-      });
-      Transaction transaction = session.begin();
-      t.set(0, 1, "v", "v + 1").count(transaction);
-      t.set(1, 1, "v", "v + 1").count(transaction);
-      if (step.equals("commit.prepared") || step.equals("commit.deciding")) {
-        assertThat(stateOf(transaction::commit)).as(step).isEqualTo(SqlState.SERIALIZATION_FAILURE);
-      } else {
-        transaction.commit();
-        assertThat(session.lastCommit()).as(step).containsOnlyKeys(0, 1);
-        expected++;
-      }
+  void aCommitThatLosesEveryLeaderBeforeItsLastVoteIsAbsent() {
+    for (String step : List.of("commit.preparing", "commit.prepared")) {
+      List<NodeId> leaders = loseLeadersAt(step, 1);
+      Transaction transaction = incrementBoth(session);
+      shards.lose((from, to) -> from.equals(Shards.GATEWAY) && to.equals(leaders.getLast()));
 
-      assertThat(t.set(0, 1, "v", "v").rows(session)).as(step).containsExactly("" + expected);
-      assertThat(t.set(1, 1, "v", "v").rows(session)).as(step).containsExactly("" + expected);
-      shards.heal();
-      shards.until(() ->
-          leaders.stream()
-              .map(shards::status)
-              .allMatch(status -> status.role() == RaftStatus.Role.FOLLOWER && status.caughtUp()));
+      assertThat(stateOf(transaction::commit)).as(step).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+      assertBothAreFreeAndHold(10, step);
+      awaitReturnOf(leaders);
     }
   }
 
   @Test
+  void aCommitThatLosesEveryLeaderAfterItsLastVoteIsWhole() {
+    int expected = 10;
+    for (String step : List.of("commit.prepared", "commit.voted", "commit.concluding", "commit.concluded")) {
+      List<NodeId> leaders = loseLeadersAt(step, step.equals("commit.prepared") ? 2 : 1);
+      incrementBoth(session).commit();
+
+      assertThat(session.lastCommit()).as(step).containsOnlyKeys(0, 1);
+      assertBothAreFreeAndHold(++expected, step);
+      awaitReturnOf(leaders);
+    }
+  }
+
+  @Test
+  void positionsCoverAnAcknowledgedCommitThatNobodyHasConcluded() {
+    List<Long> before = positions();
+    acknowledgeAndFallSilent();
+
+    assertThat(positions()).containsExactly(before.get(0) + 1, before.get(1) + 1);
+    assertBothAreFreeAndHold(11, "afterwards");
+  }
+
+  @Test
+  void aCutHoldsAnAcknowledgedCommitThatNobodyHasConcluded() {
+    Session silent = acknowledgeAndFallSilent();
+    var cutId = new AtomicLong();
+    var marks = new AtomicReference<List<CutRequests.Marked>>();
+    shards.until(() -> {
+      boolean held =
+          shards.all(new CutRequests.Hold(cutId.incrementAndGet())).stream()
+              .allMatch(CutRequests.Held::standing);
+      marks.set(shards.all(new CutRequests.Mark(cutId.get())));
+      return held && marks.get().stream().allMatch(CutRequests.Marked::valid);
+    });
+    shards.heal();
+
+    assertThat(silent.lastCommit())
+        .hasSize(2)
+        .allSatisfy((shard, position) -> assertThat(position).isLessThan(marks.get().get(shard).position()));
+  }
+
+  @Test
+  void aRowThatAnAcknowledgedCommitOnlyLockedIsNotReportedAsLocked() {
+    Session silent = fallingSilentOnceVoted();
+    Transaction transaction = incrementBoth(silent);
+    t.lock(0, 2).count(transaction);
+    transaction.commit();
+
+    assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
+  }
+
+@Test
   void aShardThatIsGoneBeforeTheCommitLeavesNoRowLockedOnTheOther() {
-    // Consecutive transactions have different deciders.
+    
     List<Transaction> transactions = List.of(shards.session().begin(), shards.session().begin());
     for (int i = 0; i < transactions.size(); i++) {
       t.set(0, i + 1, "v", "0").count(transactions.get(i));
@@ -280,7 +312,7 @@ class CommitProtocolTest extends ShardsTest {
                 .map(transaction -> shards.spawn(() -> stateOf(transaction::commit)))
                 .toList())
         .extracting(CompletableFuture::join)
-        .containsExactlyInAnyOrder(SqlState.SERIALIZATION_FAILURE, SqlState.CANNOT_CONNECT_NOW);
+        .containsExactly(SqlState.CANNOT_CONNECT_NOW, SqlState.CANNOT_CONNECT_NOW);
     assertThat(t.lock(0, 1).rows(session)).containsExactly("1|10");
     assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
   }
@@ -307,18 +339,15 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
-  void aCommitGoesRoundACutLinkBetweenTwoLeaders() {
+  void shardsFindAnOutcomeRoundACutLinkBetweenTheirLeaders() {
     Set<NodeId> leaders = Set.of(shards.leader(0), shards.leader(1));
-    shards.lose((from, to) -> leaders.contains(from) && leaders.contains(to));
-    Transaction transaction = session.begin();
-    t.set(0, 1, "v", "0").count(transaction);
-    t.set(1, 1, "v", "0").count(transaction);
-    transaction.commit();
+    acknowledgeAndFallSilent();
+    shards.lose((from, to) -> from.equals(SILENT) || (leaders.contains(from) && leaders.contains(to)));
 
-    assertThat(session.lastCommit()).containsOnlyKeys(0, 1);
+    assertBothAreFreeAndHold(11, "afterwards");
   }
 
-  @Test
+@Test
   void aDeadlockAcrossShardsFailsExactlyOne() {
     Transaction first = shards.session().begin();
     Transaction second = shards.session().begin();
@@ -358,26 +387,6 @@ class CommitProtocolTest extends ShardsTest {
     assertThat(t.get(0, 2).rows(session)).containsExactly("2|21");
     shards.heal();
     assertThat(stateOf(abandoned::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
-  }
-
-  @Test
-  void theShardWhereATransactionWaitedForALockDecides() {
-    var deciders = new ArrayList<Integer>();
-    Session watched = watching(CommitPair.class, commit -> deciders.add(commit.decider()));
-    List<Integer> contended = List.of(0, 0, 1, 1);
-    for (int hot : contended) {
-      Transaction holder = session.begin();
-      t.lock(hot, 1).count(holder);
-      Transaction waiter = watched.begin();
-      t.set(1 - hot, 1, "v", "v + 1").count(waiter);
-      var waiting = shards.spawn(() -> t.set(hot, 1, "v", "v + 1").count(waiter));
-      untilWaiting(hot, 1);
-      holder.rollback();
-      waiting.join();
-      waiter.commit();
-    }
-
-    assertThat(deciders).isEqualTo(contended);
   }
 
   @Test
@@ -546,6 +555,58 @@ class CommitProtocolTest extends ShardsTest {
           .isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE);
     }
     assertThat(t.get(0, 1).rows(session)).containsExactly("1|10");
+  }
+
+  private Transaction incrementBoth(Session own) {
+    Transaction transaction = own.begin();
+    t.set(0, 1, "v", "v + 1").count(transaction);
+    t.set(1, 1, "v", "v + 1").count(transaction);
+    return transaction;
+  }
+
+  private void assertBothAreFreeAndHold(int value, String when) {
+    assertThat(t.set(0, 1, "v", "v").rows(session)).as(when).containsExactly("" + value);
+    assertThat(t.set(1, 1, "v", "v").rows(session)).as(when).containsExactly("" + value);
+  }
+
+  /** Cuts the present leaders off once a step has been reached so many times, and returns them. */
+  private List<NodeId> loseLeadersAt(String step, int times) {
+    List<NodeId> leaders = List.of(shards.leader(0), shards.leader(1));
+    var reached = new AtomicInteger();
+    Failpoints.listen(name -> {
+      if (name.equals(step) && reached.incrementAndGet() == times) {
+        shards.lose((from, to) -> leaders.contains(from) || leaders.contains(to));
+      }
+    });
+    return leaders;
+  }
+
+  private void awaitReturnOf(List<NodeId> leaders) {
+    shards.heal();
+    shards.until(() ->
+        leaders.stream()
+            .map(shards::status)
+            .allMatch(status -> status.role() == RaftStatus.Role.FOLLOWER && status.caughtUp()));
+  }
+
+  /** Returns a session whose gateway is cut off between a commit's votes and its conclusion. */
+  private Session fallingSilentOnceVoted() {
+    Failpoints.listen(name -> {
+      if (name.equals("commit.voted")) {
+        shards.isolate(SILENT);
+      }
+    });
+    return shards.gateway(SILENT).database(Shards.DATABASE).session();
+  }
+
+  private Session acknowledgeAndFallSilent() {
+    Session silent = fallingSilentOnceVoted();
+    incrementBoth(silent).commit();
+    return silent;
+  }
+
+  private List<Long> positions() {
+    return shards.all(new ReadPosition(Shards.DATABASE)).stream().map(position -> position.value()).toList();
   }
 
   /** Returns a session whose requests of one type are shown to a watcher as they are sent. */

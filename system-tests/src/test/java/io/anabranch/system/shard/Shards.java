@@ -126,7 +126,7 @@ final class Shards implements AutoCloseable {
   }
 
   NodeId leader(int shard) {
-    catalog.ask(shard, new ShardRequests.ReadPosition(DATABASE));
+    catalog.ask(shard, new ShardRequests.ReadSchema(DATABASE));
     return catalog.leader(shard);
   }
 

@@ -1,5 +1,7 @@
 package io.anabranch.system.shard;
 
+import java.util.function.BiPredicate;
+import io.anabranch.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -389,22 +391,22 @@ class SwitchProtocolTest extends ShardsTest {
     }
   }
 
-  /** Leaves a transaction prepared on one shard until the network heals. */
+  /** Leaves an acknowledged transaction prepared on its shards until the network heals. */
   private CompletableFuture<?> decidedButNotConcluded(TestTable.Statement... statements) {
-    var decided = new CompletableFuture<Void>();
+    var gateway = new NodeId("cut-off");
+    BiPredicate<NodeId, NodeId> acrossShards =
+        (from, to) -> between(0, 1, from, to) || between(1, 0, from, to);
     Failpoints.listen(name -> {
-      if (name.equals("commit.decided") && decided.complete(null)) {
-        shards.lose((from, to) -> between(0, 1, from, to) || between(1, 0, from, to));
+      if (name.equals("commit.voted")) {
+        shards.lose(acrossShards.or((from, _) -> from.equals(gateway)));
       }
     });
-    Transaction transaction = shards.session().begin();
+    Session own = shards.gateway(gateway).database(Shards.DATABASE).session();
+    Transaction transaction = own.begin();
     Stream.of(statements).forEach(statement -> statement.count(transaction));
-    var commit =
-        shards.spawn(() -> {
-          transaction.commit();
-          return transaction;
-        });
-    decided.join();
-    return commit;
+    shards.lose(acrossShards);
+    transaction.commit();
+    return shards.spawn(own::lastCommit);
   }
+
 }

@@ -1,0 +1,148 @@
+package io.anabranch.protocol.client;
+
+import java.util.concurrent.Future;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.CommitRequests.Vote;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.Seen;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.TransactionId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Commits one transaction: asks all its shards for their votes at once, and then tells them the
+ * outcome. It decides nothing and keeps nothing, so shards that stop hearing from it reach the same
+ * outcome by asking each other.
+ */
+final class Coordinator {
+  private final ClusterClient cluster;
+  private final TransactionId id;
+  private final SortedMap<Integer, Step> steps;
+  private final SortedMap<Integer, Seen> seenAtFirst = new TreeMap<>();
+  private final SortedMap<Integer, Vote> votes = new TreeMap<>();
+  private long cutId;
+  private long stamp;
+
+  /** Takes the transaction's last step on each shard on which it wrote or locked anything. */
+  Coordinator(ClusterClient cluster, TransactionId id, SortedMap<Integer, Step> steps) {
+    this.cluster = cluster;
+    this.id = id;
+    this.steps = steps;
+    steps.keySet().forEach(shard -> seenAtFirst.put(shard, cluster.seen(shard)));
+  }
+
+  /**
+   * Returns as soon as the transaction has committed. Its positions follow once every shard has
+   * applied it. After any error but 40003 it has committed nowhere, and never will.
+   */
+  CompletableFuture<SortedMap<Integer, Long>> commit() {
+    Turn turn = steps.size() == 1 ? Turn.LAST : Turn.TOGETHER;
+    var calls = new TreeMap<Integer, CompletableFuture<Vote>>();
+    seenAtFirst.forEach((shard, seen) -> calls.put(shard, ask(shard, turn, seen)));
+    collect(calls);
+    if (steps.size() > 1) {
+      Failpoints.reach("commit.voted");
+    }
+    return conclude();
+  }
+
+  private CompletableFuture<Vote> ask(int shard, Turn turn, Seen seen) {
+    Step step = Objects.requireNonNull(steps.get(shard));
+    List<Integer> others = steps.keySet().stream().filter(other -> other != shard).toList();
+    return cluster
+        .router()
+        .callWith(shard, again -> new Commit(step, others, turn, seen, again), Router.PATIENCE);
+  }
+
+  /** Waits for all the votes, or for the first refusal, which frees the other shards' rows. */
+  private void collect(SortedMap<Integer, CompletableFuture<Vote>> calls) {
+    var over = new CompletableFuture<Void>();
+    for (CompletableFuture<Vote> call : calls.values()) {
+      call.whenComplete((_, _) -> {
+        if (isRefused(call) || calls.values().stream().allMatch(CompletableFuture::isDone)) {
+          over.complete(null);
+        }
+      });
+    }
+    cluster.scheduler().await(over);
+    calls.forEach((shard, call) -> {
+      if (isRefused(call)) {
+        calls.values().forEach(other -> other.cancel(false));
+        abortExcept(shard);
+        cluster.await(call);
+      }
+    });
+    calls.forEach((shard, call) -> count(shard, awaitVote(call)));
+  }
+
+  /** A request that reached nobody is as good as a refusal, since nobody else asks for votes. */
+  private static boolean isRefused(CompletableFuture<Vote> call) {
+    return call.state() == Future.State.FAILED
+        && switch (Futures.cause(call.exceptionNow())) {
+          case SqlException error -> error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+          case CallException.NotDelivered _ -> true;
+          default -> false;
+        };
+  }
+
+  private Vote awaitVote(CompletableFuture<Vote> call) {
+    try {
+      return cluster.scheduler().await(call);
+    } catch (CallException e) {
+      throw Errors.unknownOutcome(e.getMessage());
+    }
+  }
+
+  private void count(int shard, Vote vote) {
+    votes.put(shard, vote);
+    cutId = Math.max(cutId, vote.seen().cutId());
+    stamp = Math.max(stamp, vote.stamp());
+    cluster.saw(shard, vote.seen());
+    cluster.sawStamp(stamp);
+  }
+
+  private void abortExcept(int refusing) {
+    cluster.awaitAtMost(
+        Transaction.UNDO_WAIT,
+        steps.keySet().stream()
+            .filter(shard -> shard != refusing)
+            .map(shard -> cluster.router().call(shard, Conclude.abort(id)))
+            .toList());
+  }
+
+  private CompletableFuture<SortedMap<Integer, Long>> conclude() {
+    var request = new Conclude(id, true, cutId, stamp);
+    var positions = new ArrayList<CompletableFuture<Map.Entry<Integer, Long>>>();
+    votes.forEach((shard, vote) ->
+        positions.add(
+            vote.state() == Vote.State.COMMITTED
+                ? CompletableFuture.completedFuture(Map.entry(shard, vote.position()))
+                : cluster
+                    .router()
+                    .call(shard, request)
+                    .thenApply(position -> Map.entry(shard, position.value()))));
+    return CompletableFuture.allOf(positions.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> {
+          var written = new TreeMap<Integer, Long>();
+          positions.stream()
+              .map(CompletableFuture::resultNow)
+              .filter(entry -> entry.getValue() != StatementRequests.NO_POSITION)
+              .forEach(entry -> written.put(entry.getKey(), entry.getValue()));
+          return written;
+        });
+  }
+}

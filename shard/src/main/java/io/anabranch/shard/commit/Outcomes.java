@@ -1,0 +1,191 @@
+package io.anabranch.shard.commit;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.term.PeerRequests.Inquire;
+import io.anabranch.shard.term.PeerRequests.Verdict;
+import io.anabranch.shard.term.PeerRequests.Verdict.State;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.Transactions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Finds the outcome of a prepared transaction without its gateway, by asking its other shards for
+ * their votes. That is for one whose gateway is silent, and for whatever must come after every
+ * acknowledged commit.
+ *
+ * <p>A shard votes only for a transaction that is in its leader's memory, and the next leader has
+ * only those that the log holds a copy of. So once a confirmed leader has neither a vote nor the
+ * transaction, and the erasure of any copy is in its log, that vote is fenced for good. Only then
+ * does anybody abort.
+ */
+public final class Outcomes {
+  /** A transaction that has been prepared this long may have lost its gateway. */
+  private static final int INQUIRY_TICKS = 2;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration ASK_AGAIN = Duration.ofMillis(2);
+
+  /** By then the caller has sent its request again, or has given up. */
+  private static final Duration SETTLING_LIMIT = Duration.ofSeconds(2);
+
+  private final Term term;
+  private final Transactions transactions;
+  private final Participation participation;
+  private final Cuts cuts;
+  private final Set<TransactionId> inquiring = new HashSet<>();
+
+  public Outcomes(Term term, Transactions transactions, Participation participation, Cuts cuts) {
+    this.term = term;
+    this.transactions = transactions;
+    this.participation = participation;
+    this.cuts = cuts;
+  }
+
+  /** Tells another shard what became of a transaction here. */
+  public CompletableFuture<Verdict> inquire(Inquire inquiry) {
+    ShardTransaction known = transactions.find(inquiry.transaction());
+    if (known != null) {
+      known.awaitedElsewhere();
+    }
+    return term.confirm().thenCompose(_ -> verdictOn(inquiry.transaction()));
+  }
+
+  /** Completes once every commit that was acknowledged before the call is applied here. */
+  public CompletableFuture<Void> settleAcknowledged(DatabaseId database) {
+    return term.confirm().thenCompose(_ -> settle(database, verdict -> verdict.state() == State.OPEN));
+  }
+
+  /**
+   * Completes, while this shard holds its votes for a cut, once each prepared transaction has ended
+   * or is held on another shard. That shard's vote will carry the cut here ahead of the commit.
+   */
+  public CompletableFuture<Void> settleBeforeCut(long cutId) {
+    return term.settled()
+        .thenCompose(_ ->
+            settle(
+                DatabaseId.PRODUCTION,
+                verdict -> verdict.state() == State.OPEN && verdict.heldCut() == cutId));
+  }
+
+  public void tick() {
+    for (ShardTransaction transaction : transactions.prepared()) {
+      Prepared record = term.state().prepared().get(transaction.id());
+      if (record != null
+          && record.rider() == null
+          && transaction.countIdleTick() >= INQUIRY_TICKS
+          && inquiring.add(transaction.id())) {
+        poll(transaction, record).thenRun(() -> inquiring.remove(transaction.id()));
+      }
+    }
+  }
+
+  private CompletableFuture<Verdict> verdictOn(TransactionId id) {
+    ShardState state = term.state();
+    if (state.decisions().get(id) != null) {
+      return CompletableFuture.completedFuture(verdict(State.COMMITTED, state.stampOf(id)));
+    }
+    Prepared record = state.prepared().get(id);
+    if (record != null) {
+      return CompletableFuture.completedFuture(verdict(State.PREPARED, record.stamp()));
+    }
+    ShardTransaction transaction = transactions.find(id);
+    if (transaction == null) {
+      return transactions.saves().settled().thenApply(_ -> verdict(State.ABORTED, 0));
+    }
+    // A vote that is on its way into the log is ahead of any marker, so it is not merely open.
+    return transaction.stage() == ShardTransaction.Stage.LOGGED
+        ? term.after(ASK_AGAIN).thenCompose(_ -> verdictOn(id))
+        : CompletableFuture.completedFuture(verdict(State.OPEN, 0));
+  }
+
+  private Verdict verdict(State state, long stamp) {
+    return new Verdict(state, stamp, cuts.seen().cutId(), cuts.heldId());
+  }
+
+  /** Waits for each prepared transaction, until it ends or a verdict shows that it comes later. */
+  private CompletableFuture<Void> settle(DatabaseId database, Predicate<Verdict> comesLater) {
+    long deadlineNanos = term.nanos() + SETTLING_LIMIT.toNanos();
+    var settled = new ArrayList<CompletableFuture<Void>>();
+    for (ShardTransaction transaction : transactions.prepared()) {
+      Prepared record = term.state().prepared().get(transaction.id());
+      // A rider is acknowledged only after its switch has concluded it.
+      if (record != null && record.rider() == null && record.database().equals(database)) {
+        settled.add(
+            term.onLoop(transaction.ended())
+                .acceptEither(settle(transaction, record, comesLater, deadlineNanos), _ -> {}));
+      }
+    }
+    return CompletableFuture.allOf(settled.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> settle(
+      ShardTransaction transaction, Prepared record, Predicate<Verdict> comesLater, long deadlineNanos) {
+    if (transaction.ended().isDone()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (term.nanos() - deadlineNanos > 0) {
+      throw new CallException.OutcomeUnknown("a prepared transaction awaits another shard's vote");
+    }
+    return poll(transaction, record)
+        .thenCompose(verdicts ->
+            verdicts.stream().anyMatch(comesLater)
+                ? CompletableFuture.completedFuture(null)
+                : term.after(ASK_AGAIN)
+                    .thenCompose(_ -> settle(transaction, record, comesLater, deadlineNanos)));
+  }
+
+  /** Asks the other shards, and concludes as soon as their verdicts allow. Gives those that came. */
+  private CompletableFuture<List<Verdict>> poll(ShardTransaction transaction, Prepared record) {
+    var inquiry = new Inquire(transaction.id());
+    List<CompletableFuture<Verdict>> calls =
+        record.others().stream()
+            .map(shard ->
+                term.call(shard, inquiry, PATIENCE)
+                    .thenApply(verdict -> {
+                      if (verdict.state() == State.COMMITTED) {
+                        conclude(transaction, commitOf(transaction, record, List.of(verdict)));
+                      } else if (verdict.state() == State.ABORTED) {
+                        conclude(transaction, Conclude.abort(transaction.id()));
+                      }
+                      return verdict;
+                    }))
+            .toList();
+    return Futures.successes(calls)
+        .thenApply(verdicts -> {
+          if (verdicts.size() == calls.size()
+              && verdicts.stream().allMatch(verdict -> verdict.state() == State.PREPARED)) {
+            conclude(transaction, commitOf(transaction, record, verdicts));
+          }
+          return verdicts;
+        });
+  }
+
+  private static Conclude commitOf(ShardTransaction transaction, Prepared record, List<Verdict> verdicts) {
+    return new Conclude(
+        transaction.id(),
+        true,
+        verdicts.stream().mapToLong(Verdict::markedCut).reduce(0, Math::max),
+        verdicts.stream().mapToLong(Verdict::stamp).reduce(record.stamp(), Math::max));
+  }
+
+  private void conclude(ShardTransaction transaction, Conclude outcome) {
+    if (transactions.isPrepared(transaction)) {
+      Failpoints.reach("commit.recovering");
+      participation.conclude(outcome);
+    }
+  }
+}
