@@ -45,7 +45,7 @@ class ShardFailoverTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "commit.preparing", "commit.prepared", "commit.concluding", "commit.concluded", "commit.forgetting"
+        "commit.preparing", "commit.prepared", "commit.released", "commit.deciding", "commit.decided", "commit.concluding", "commit.concluded", "commit.forgetting"
 
 })
   void aCommitSurvivesACrash(String step) throws Exception {

@@ -48,24 +48,45 @@ final class Coordinator {
   /**
    * Returns as soon as the transaction has committed. Its positions follow once every shard has
    * applied it. After any error but 40003 it has committed nowhere, and never will.
+   *
+   * @param hottest the one shard that may defer its vote, since only one can be the last
    */
-  CompletableFuture<SortedMap<Integer, Long>> commit() {
-    Turn turn = steps.size() == 1 ? Turn.LAST : Turn.TOGETHER;
+  CompletableFuture<SortedMap<Integer, Long>> commit(int hottest) {
+    Turn itsTurn = steps.size() == 1 ? Turn.LAST : Turn.TOGETHER_UNLESS_HOT;
     var calls = new TreeMap<Integer, CompletableFuture<Vote>>();
-    seenAtFirst.forEach((shard, seen) -> calls.put(shard, ask(shard, turn, seen)));
+    seenAtFirst.forEach((shard, seen) ->
+        calls.put(shard, ask(shard, shard == hottest ? itsTurn : Turn.TOGETHER, seen)));
     collect(calls);
-    if (steps.size() > 1) {
+    if (Objects.requireNonNull(votes.get(hottest)).state() == Vote.State.DEFERRED) {
+      askLast(hottest);
+    }
+
+if (steps.size() > 1) {
       Failpoints.reach("commit.voted");
     }
     return conclude();
   }
 
+  private void askLast(int shard) {
+    Failpoints.reach("commit.deferred");
+    long logIndex = Objects.requireNonNull(seenAtFirst.get(shard)).logIndex();
+    CompletableFuture<Vote> call = ask(shard, Turn.LAST, new Seen(cutId, logIndex, stamp));
+    try {
+      count(shard, awaitVote(call));
+    } catch (SqlException e) {
+      // Silence is no refusal here, since a late copy of the first request may yet prepare.
+      if (e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+        abortExcept(shard);
+      }
+      throw e;
+    }
+  }
+
   private CompletableFuture<Vote> ask(int shard, Turn turn, Seen seen) {
     Step step = Objects.requireNonNull(steps.get(shard));
     List<Integer> others = steps.keySet().stream().filter(other -> other != shard).toList();
-    return cluster
-        .router()
-        .callWith(shard, again -> new Commit(step, others, turn, seen, again), Router.PATIENCE);
+    boolean askedBefore = votes.containsKey(shard);
+    return cluster.router().callWith(shard, again -> new Commit(step, others, turn, seen, again || askedBefore), Router.PATIENCE);
   }
 
   /** Waits for all the votes, or for the first refusal, which frees the other shards' rows. */

@@ -50,6 +50,7 @@ public final class Session {
   private final ClusterClient cluster;
   private final DatabaseClient database;
   private final Cancellation cancellation;
+ private final EarlierWriters earlierWriters;
   private @Nullable Duration lockTimeout;
   private CompletableFuture<SortedMap<Integer, Long>> lastCommit = CompletableFuture.completedFuture(Collections.emptySortedMap());
 
@@ -57,6 +58,7 @@ public final class Session {
     this.cluster = cluster;
     this.database = database;
     this.cancellation = new Cancellation(cluster.router());
+ this.earlierWriters = new EarlierWriters(cluster);
   }
 
   /** Runs a statement on the given shards, and commits it on all or none. */
@@ -100,7 +102,8 @@ public final class Session {
    */
   public ReadPoint readPoint(
       long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
-    Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
+    earlierWriters.await();
+ Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
     return possible.size() == 1
             && (indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))
         ? ReadPoint.ofOneShard(cluster, possible.iterator().next())
@@ -324,7 +327,11 @@ ClusterClient cluster() {
     return database;
   }
 
-  Cancellation cancellation() {
+  EarlierWriters earlierWriters() {
+ return earlierWriters;
+ }
+
+ Cancellation cancellation() {
     return cancellation;
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.CommitRequests.Turn;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
@@ -53,6 +54,7 @@ public final class Transaction {
   static final Duration UNDO_WAIT = Duration.ofSeconds(1);
 
   private static final int TRIES_AT_ONE_INSTANT = 3;
+ private static final String DATA_EXCEPTIONS = "22";
 
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
   public interface Running {
@@ -66,6 +68,7 @@ public final class Transaction {
     int keepThrough;
     long lockWaitNanos;
     boolean large;
+ boolean ahead;
 
     /** The first step that wrote or locked something, or none. */
     int firstEffect = Integer.MAX_VALUE;
@@ -136,6 +139,18 @@ public final class Transaction {
       throw new IllegalStateException("the transaction has ended");
     }
     session.cancellation().check();
+    if (!session.earlierWriters().isEmpty()) {
+      if (plan.operation() instanceof Operation.Update && shards.size() == 1) {
+        Arguments arguments = Iterables.getOnlyElement(shards.values());
+        if (!arguments.keys().isEmpty() && arguments.ranges().isEmpty()) {
+          return () -> updateAhead(plan, shards, arguments.keys().size());
+        }
+      }
+      // A plain insert learns only what it has locked, and an earlier writer would hold that.
+      if (!(plan.operation() instanceof Operation.Insert insert && insert.onConflict() == null)) {
+        session.earlierWriters().await();
+      }
+    }
     if (!plan.operation().locks()) {
       int number = ++steps;
       return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
@@ -143,6 +158,28 @@ public final class Transaction {
     return shards.size() > 1 && !(plan.operation() instanceof Operation.Insert)
         ? () -> findAndLock(plan, shards)
         : lock(plan, shards, loads);
+  }
+
+  /**
+   * Updates rows by key without waiting for the earlier writers of other rows. A row that it gets
+   * to lock is the newest. One that it passes by, or whose values raise an error, may only look so
+   * for want of their commits, so then it runs again after them.
+   */
+  private Result updateAhead(Plan plan, Map<Integer, Arguments> shards, int keys) {
+    int before = mark();
+    try {
+      Result result = lock(plan, shards, null).await();
+      if (result.count() == keys) {
+        return result;
+      }
+      rollbackTo(before);
+    } catch (SqlException e) {
+      if (!e.state().code().startsWith(DATA_EXCEPTIONS)) {
+        throw e;
+      }
+    }
+    session.earlierWriters().await();
+    return lock(plan, shards, null).await();
   }
 
   private Running lock(Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads) {
@@ -272,9 +309,17 @@ riding.keySet().forEach(this::leave);
     end(riding.isEmpty());
   }
 
+  /** Returns the shard on which others are most likely to wait for its rows. */
+  private int hottest(Set<Integer> shards) {
+    return Collections.max(
+        shards,
+        Comparator.<Integer, Boolean>comparing(shard -> join(shard).ahead)
+            .thenComparingLong(shard -> join(shard).lockWaitNanos));
+  }
+
   private void commit(SortedMap<Integer, Step> participants) {
     CompletableFuture<SortedMap<Integer, Long>> positions =
-        new Coordinator(cluster, id, participants).commit();
+        new Coordinator(cluster, id, participants).commit(hottest(participants.keySet()));
     session.committed(positions);
     concluded = positions.handle((_, _) -> null);
     List<Integer> large =
@@ -292,6 +337,7 @@ private void end(boolean outcomeKnown) {
       return;
     }
     ended = true;
+ session.earlierWriters().remove(id);
     var calls = new ArrayList<CompletableFuture<Done>>();
     for (int shard : List.copyOf(parts.keySet())) {
       calls.add(cluster.router().call(shard, new Rollback(id)));
@@ -393,6 +439,10 @@ private void end(boolean outcomeKnown) {
     part.token = answer.token();
     part.lockWaitNanos = answer.lockWaitNanos();
     part.large |= answer.large();
+    part.ahead = answer.ahead();
+    if (part.ahead) {
+      session.earlierWriters().add(id, shard);
+    }
     part.keepThrough = request.step().number();
     if (page.count() > 0) {
       part.firstEffect = Math.min(part.firstEffect, part.keepThrough);

@@ -22,6 +22,9 @@ public final class CommitRequests {
     /** The others vote at the same time, so this shard prepares. */
     @WireTag(0x61b7d2)
     TOGETHER,
+    /** The same, unless its rows are hot: it then passes them on, and defers its vote. */
+    @WireTag(0x5e18af)
+    TOGETHER_UNLESS_HOT,
     /** The others, if there are any, have prepared, so this shard commits at once. */
     @WireTag(0x2c90e5)
     LAST
@@ -44,6 +47,9 @@ public final class CommitRequests {
    */
   public record Vote(State state, long stamp, long position, Seen seen) {
     public enum State {
+      /** It must be asked again, as the last. */
+      @WireTag(0x1a6c73)
+      DEFERRED,
       @WireTag(0x7d3a41)
       PREPARED,
       @WireTag(0x48f6bc)

@@ -119,9 +119,10 @@ public final class StatementRequests {
    *
    * @param lockWaitNanos how long an open transaction has waited for locks on this shard so far
    * @param large whether the transaction is staged, so that its commit will take time to drain
-   */
+ * @param ahead whether it has updated a row whose previous writer may not be visible yet
+ */
   public record Answer(
-      Reply reply, long token, long lockWaitNanos, long position, boolean large, Seen seen) {}
+      Reply reply, long token, long lockWaitNanos, long position, boolean large, boolean ahead, Seen seen) {}
 
   /**
    * Reads without locks, from one snapshot.
@@ -173,6 +174,9 @@ public final class StatementRequests {
 
   /** Only takes the step, which stops a running statement and undoes what is not kept. */
   public record Rewind(Step step) implements Request<Done> {}
+
+  /** Waits until the previous writers of the rows that a transaction updated are visible or gone. */
+  public record AwaitEarlierWriters(TransactionId transaction) implements Request<Done> {}
 
   /** Fails the transaction's running statement with 57014, unless it is already committing. */
   public record Interrupt(TransactionId transaction) implements Request<Done> {}

@@ -1,5 +1,6 @@
 package io.anabranch.shard.commit;
 
+import io.anabranch.shard.txn.EarlyReleases;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -84,6 +85,15 @@ public final class Committer {
             return position;
           });
         });
+  }
+
+  /** Passes on a transaction's hot rows before it is logged. Returns whether they are passed on. */
+  boolean releaseEarly(ShardTransaction transaction) {
+    return transactions.earlyReleases().includes(transaction)
+        || (isBrief(transaction)
+            && transaction.moves().isEmpty()
+            && !gate.isSwitching(transaction.database())
+            && transactions.tryReleaseEarly(transaction));
   }
 
   /** Prepares, as a vote among the other shards' or else to ride a switch. Gives the vote's stamp. */
@@ -177,6 +187,7 @@ public final class Committer {
       return obstacle.thenCompose(_ -> whenAdmitted(transaction, votes, log));
     }
     transaction.logged();
+ transactions.earlyReleases().logged(transaction);
     return log.apply(changes);
   }
 
@@ -184,7 +195,10 @@ public final class Committer {
       ShardTransaction transaction, boolean votes) {
     transaction.requireAlive();
     term.database(transaction.database());
-    CompletableFuture<Void> unsettled = transactions.unsettled(transaction);
+    CompletableFuture<Void> unsettled = transactions.earlyReleases().turnOf(transaction);
+    if (unsettled == null) {
+      unsettled = transactions.unsettled(transaction);
+    }
     if (unsettled == null) {
       unsettled = transactions.stager().moveRest(transaction);
     }

@@ -50,12 +50,16 @@ public final class Participation {
           "it is no longer known whether the transaction committed");
     }
     ShardTransaction transaction = transactions.enter(request.step());
+    if (request.turn() == Turn.TOGETHER_UNLESS_HOT && committer.releaseEarly(transaction)) {
+      return CompletableFuture.completedFuture(
+          new Vote(Vote.State.DEFERRED, 0, StatementRequests.NO_POSITION, cuts.seen()));
+    }
     return request.turn() == Turn.LAST
         ? commit(transaction, request.others())
         : prepare(transaction, request.others(), null);
   }
 
-  /** Prepares a transaction that a schema switch decides. Its caller must also conclude it. */
+/** Prepares a transaction that a schema switch decides. Its caller must also conclude it. */
   public CompletableFuture<Vote> prepareRider(Step step, Prepared.Rider rider) {
     CompletableFuture<Vote> earlier = earlierVote(step.transaction());
     return earlier != null ? earlier : prepare(transactions.enter(step), List.of(), rider);
@@ -117,11 +121,22 @@ public final class Participation {
   }
 
   private CompletableFuture<Vote> commit(ShardTransaction transaction, List<Integer> others) {
+    if (!others.isEmpty()) {
+      Failpoints.reach("commit.deciding");
+    }
+    if (transactions.earlyReleases().isBehindOthers(transaction)) {
+      committer.releaseEarly(transaction);
+    }
     return answer(
         transaction,
         committer
             .commit(transaction, null, others)
-            .thenApply(position -> committed(transaction.id(), position)));
+            .thenApply(position -> {
+              if (!others.isEmpty()) {
+                Failpoints.reach("commit.decided");
+              }
+              return committed(transaction.id(), position);
+            }));
   }
 
   private CompletableFuture<Vote> answer(ShardTransaction transaction, CompletableFuture<Vote> vote) {

@@ -38,6 +38,7 @@ final class RowWork {
   private final LocalShard shard;
   private final Frame frame;
   private final boolean returns;
+ private final boolean mayGoAhead;
   private final List<Tuple> results = new ArrayList<>(0);
   private final List<Bytes> moved = new ArrayList<>(0);
   private long resultBytes;
@@ -57,6 +58,11 @@ final class RowWork {
     this.shard = shard;
     this.frame = plan.frame(arguments);
     this.returns = plan.returnsRows();
+    this.mayGoAhead =
+        plan.operation() instanceof Operation.Update
+            && !returns
+            && !plan.assignsShardKey()
+            && !transaction.autocommit();
   }
 
   /** Works on a row to insert, or a candidate's key. Returns false if it left the row alone. */
@@ -112,6 +118,9 @@ if (locking == Locking.NOWAIT) {
   }
 
   private boolean change(Bytes key) {
+    if (mayGoAhead && table.updateAhead(key, row -> updatedInPlace(key, row))) {
+      return true;
+    }
     Bytes row = table.current(key);
     if (row == null || table.writtenInThisStep(key) || !matches(row) || !inIndexRanges(key, row)) {
       return false;
@@ -126,6 +135,22 @@ if (locking == Locking.NOWAIT) {
       output(row);
     }
     return true;
+  }
+
+  /** Returns the updated row, unless the update passes it by, fails, or needs any other lock. */
+  private @Nullable Bytes updatedInPlace(Bytes key, Bytes row) {
+    try {
+      if (!matches(row) || !inIndexRanges(key, row)) {
+        return null;
+      }
+      Bytes after = rules.complete(plan.assign(frame.row(row), row));
+      return rules.key(after).equals(key) && rules.uniqueValues(after).equals(rules.uniqueValues(row))
+          ? after
+          : null;
+    } catch (SqlException e) {
+      // The ordinary way raises it, once the row is certain.
+      return null;
+    }
   }
 
   private boolean inIndexRanges(Bytes key, Bytes row) {

@@ -281,6 +281,7 @@ final class RunningStatement implements ShardTransaction.Running {
         awaitLock(busy.key(), this::workOnItems);
         return false;
       }
+      transactions.locks().releaseLatest(transaction, locksBeforeItem);
     }
     return true;
   }
@@ -304,17 +305,23 @@ final class RunningStatement implements ShardTransaction.Running {
 
   private void awaitLock(LockKey key, Runnable then) {
     long since = term.nanos();
-    transactions
-        .locks()
-        .await(
-            transaction,
-            key,
-            () -> {
-              transaction.waitedForLock(term.nanos() - since);
-              cancelLockTimer();
-              guarded(then);
-            });
-    if (statement.lockTimeout() != null) {
+    Runnable granted =
+        () -> {
+          transaction.waitedForLock(term.nanos() - since);
+          cancelLockTimer();
+          guarded(then);
+        };
+    CompletableFuture<Void> turn =
+        transactions.locks().holds(transaction, key)
+            ? transactions.earlyReleases().turnAt(transaction, key)
+            : null;
+    if (turn == null) {
+      transactions.locks().await(transaction, key, granted);
+    } else {
+      turn.thenRun(granted);
+    }
+
+if (statement.lockTimeout() != null) {
       lockTimer =
           term.schedule(
               statement.lockTimeout(),

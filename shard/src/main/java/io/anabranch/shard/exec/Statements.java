@@ -118,7 +118,8 @@ public final class Statements {
                                 transaction.lockWaitNanos(),
                                 StatementRequests.NO_POSITION,
                                 transaction.staging().writes() != null,
-                                cuts.seen()));
+ transaction.isAhead(),
+ cuts.seen()));
                   }));
     }
     return attach(transaction);
@@ -129,6 +130,24 @@ public final class Statements {
       transactions.enter(request.step());
     }
     return locksFreed();
+  }
+
+  /** Completes once every commit on which a transaction's updates rest is applied here. */
+  public CompletableFuture<Done> awaitEarlierWriters(StatementRequests.AwaitEarlierWriters request) {
+    ShardTransaction transaction = transactions.find(request.transaction());
+    CompletableFuture<Void> turn = transaction == null ? null : transactions.earlyReleases().turnOf(transaction);
+    if (turn != null) {
+      return turn.thenCompose(_ -> awaitEarlierWriters(request));
+    }
+    int step = transaction == null || transaction.isRunningStatement() ? -1 : transaction.step();
+    return CompletableFuture.allOf(term.settled(), term.confirm())
+        .thenApply(_ -> {
+          // A late copy of the request says nothing of the steps that were taken meanwhile.
+          if (transaction != null && transaction.step() == step) {
+            transaction.caughtUp();
+          }
+          return Done.DONE;
+        });
   }
 
   /** Says whether a commit is drained, once it is or once the gateway should hear something. */
@@ -267,11 +286,11 @@ public final class Statements {
   }
 
   private Answer answer(Reply reply, long position) {
-    return new Answer(reply, 0, 0, position, false, cuts.seen());
+    return new Answer(reply, 0, 0, position, false, false, cuts.seen());
   }
 
   private Answer committed(TransactionId id, Reply reply, long position) {
     return new Answer(
-        reply, 0, 0, position, transactions.stager().drains().includes(id), cuts.seen());
+        reply, 0, 0, position, transactions.stager().drains().includes(id), false, cuts.seen());
   }
 }

@@ -69,9 +69,10 @@ public final class Orphans {
         && transaction.idleTicks() >= IDLE_TICKS;
   }
 
-  private static boolean isSuspect(ShardTransaction transaction, Set<TransactionId> holders) {
+  private boolean isSuspect(ShardTransaction transaction, Set<TransactionId> holders) {
     return holders.contains(transaction.id())
-        || transaction.isAwaitedElsewhere()
+        || transactions.earlyReleases().includes(transaction)
+ || transaction.isAwaitedElsewhere()
         || transaction.idleTicks() >= OVERDUE_TICKS;
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.shard.failover;
 
+import io.anabranch.shard.txn.EarlyReleases;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.Saves;
@@ -91,6 +92,15 @@ public void tick() {
         && term.nanos() - deadlineNanos < 0) {
       return term.after(LOOK_AGAIN).thenCompose(_ -> prepare(cause, deadlineNanos));
     }
+    EarlyReleases earlyReleases = transactions.earlyReleases();
+    earlyReleases.pause(LEAVING_TICKS);
+    if (!earlyReleases.isEmpty() && cause != HandoverCause.TROUBLE && term.nanos() - deadlineNanos < 0) {
+      // No copy can hold the line of a hot row's writers, so the lines end first.
+      return earlyReleases
+          .settled()
+          .acceptEither(term.after(Term.TICK), _ -> {})
+          .thenCompose(_ -> prepare(cause, deadlineNanos));
+    }
     leavingTicks = LEAVING_TICKS;
     behind.forEach(saves::save);
     if (!heavy) {
@@ -101,7 +111,8 @@ public void tick() {
         .settled()
         .thenApply(_ -> {
           leavingTicks = LEAVING_TICKS;
-          behind().forEach(saves::save);
+ earlyReleases.pause(LEAVING_TICKS);
+ behind().forEach(saves::save);
           return true;
         });
   }

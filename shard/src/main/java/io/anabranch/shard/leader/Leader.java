@@ -181,6 +181,7 @@ public final class Leader {
     statements.tick();
     orphans.tick();
     succession.tick();
+ transactions.earlyReleases().tick();
 
     outcomes.tick();
     decisions.tick();

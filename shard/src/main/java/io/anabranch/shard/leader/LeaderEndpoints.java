@@ -99,8 +99,8 @@ public final class LeaderEndpoints {
         StatementRequests.Interrupt.class,
         gateways,
         (leader, request) -> leader.statements.interrupt(request));
-    serve(
-        StatementRequests.AwaitDrain.class,
+    serve(StatementRequests.AwaitEarlierWriters.class, gateways, (leader, request) -> leader.statements.awaitEarlierWriters(request));
+    serve(StatementRequests.AwaitDrain.class,
         gateways,
         (leader, request) -> leader.statements.awaitDrain(request));
     serve(

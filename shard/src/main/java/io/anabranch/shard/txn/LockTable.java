@@ -81,6 +81,10 @@ public final class LockTable {
     return listed != null ? listed : staged.holderOtherThan(null, key);
   }
 
+  public boolean holds(ShardTransaction transaction, LockKey key) {
+    return holders.get(key) == transaction;
+  }
+
   /** Queues for a lock that is held, or fails with 40P01. */
   public void await(ShardTransaction transaction, LockKey key, Runnable granted) {
     ShardTransaction first = Objects.requireNonNull(holder(key));
@@ -142,6 +146,10 @@ public final class LockTable {
     while (transaction.locks().size() > kept) {
       passOn(transaction.locks().removeLast().key());
     }
+  }
+
+  boolean isWaitedFor(ShardTransaction holder) {
+    return !queues.isEmpty() && holder.locks().stream().anyMatch(held -> queues.containsKey(held.key()));
   }
 
   public List<WaitsFor> waits() {

@@ -25,10 +25,12 @@ public final class Saves {
   record Copy(long schemaVersion, int highestLockStep, long weight) {}
 
   private final Term term;
+ private final EarlyReleases earlyReleases;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
 
-  Saves(Term term) {
-    this.term = term;
+  Saves(Term term, EarlyReleases earlyReleases) {
+ this.term = term;
+ this.earlyReleases = earlyReleases;
   }
 
   /** Completes once every copy so far is logged or erased. */
@@ -42,7 +44,7 @@ public final class Saves {
   public boolean isBehind(ShardTransaction transaction) {
     Database database = term.shard().role().database(transaction.database());
     Copy copy = transaction.saveState().copy();
-    return transaction.isSavable()
+    return isSavable(transaction)
         && database != null
         && (copy == null
             || transaction.saveState().changed()
@@ -97,7 +99,7 @@ public final class Saves {
         transaction.locks().stream().filter(held -> held.step() <= step).toList();
     if (database == null
         || (locks.isEmpty() && scratch == null && doom == null)
-        || !transaction.isSavable()) {
+        || !isSavable(transaction)) {
       erase(transaction);
       return;
     }
@@ -115,6 +117,11 @@ public final class Saves {
             scratch);
     transaction.saveState().saved(copyOf(transaction, saved));
     lastChange = term.propose(new ShardCommand.Save(transaction.id(), saved));
+  }
+
+  /** The next leader could not put the writers of a row back in line. */
+  private boolean isSavable(ShardTransaction transaction) {
+    return transaction.isSavable() && !earlyReleases.includes(transaction) && !earlyReleases.isBehindOthers(transaction);
   }
 
   private static Copy copyOf(ShardTransaction transaction, SavedTransaction saved) {

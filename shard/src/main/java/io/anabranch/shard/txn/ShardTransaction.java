@@ -73,6 +73,7 @@ public final class ShardTransaction {
 
   private boolean awaitedElsewhere;
   private boolean sawUnapplied;
+  private boolean ahead;
   private @Nullable SqlException doom;
   private @Nullable Running statement;
   private @Nullable CompletableFuture<Void> translating;
@@ -323,6 +324,19 @@ public final class ShardTransaction {
     boolean saw = sawUnapplied;
     sawUnapplied = false;
     return saw;
+  }
+
+  /** Returns whether it may have updated a row whose previous writer's commit is not applied yet. */
+  public boolean isAhead() {
+    return ahead;
+  }
+
+  void wentAhead() {
+    ahead = true;
+  }
+
+  public void caughtUp() {
+    ahead = false;
   }
 
   boolean isSavable() {

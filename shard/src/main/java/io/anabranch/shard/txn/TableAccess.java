@@ -78,6 +78,9 @@ public final class TableAccess {
   public @Nullable Bytes current(Bytes key) {
     WriteSet.Write own = transaction.writes().find(table, key);
     if (own != null) {
+      if (transaction.isAhead()) {
+        transaction.sawUnapplied();
+      }
       return own.change().after();
     }
     RowVersion earlier = staged == null ? null : staged.write(table, key);
@@ -102,13 +105,50 @@ public final class TableAccess {
     return earlier != null && earlier.origin().step() == step;
   }
 
+  /** Locks a row. One that earlier writers have released is busy until they are logged. */
   public void lockRow(Bytes key) {
-    transactions
-        .locks()
-        .acquire(transaction, LockKey.row(transaction.database(), table, key), step);
+    LockKey row = LockKey.row(transaction.database(), table, key);
+    transactions.locks().acquire(transaction, row, step);
+    if (transactions.earlyReleases().writerBefore(transaction, row) != null) {
+      throw new LockTable.Busy(row);
+    }
   }
 
-  public void lockValue(UniqueValue value) {
+  /**
+   * Updates a row whose last write is not applied yet, without waiting for that. The update must
+   * also hold for the applied row, so that its answer gives nothing away.
+   *
+   * @return false if it wrote nothing, and the row must be taken in the ordinary way
+   */
+  public boolean updateAhead(Bytes key, EarlyReleases.Update update) {
+    LockKey row = LockKey.row(transaction.database(), table, key);
+    EarlyReleases lines = transactions.earlyReleases();
+    RowChange proposed = transactions.unapplied().find(row);
+    if ((proposed == null && !lines.hasLine(row))
+        || staged != null
+        || transaction.writes().find(table, key) != null) {
+      return false;
+    }
+    Bytes applied = committed.get(key);
+    if (applied == null || update.of(applied) == null) {
+      return false;
+    }
+    transactions.locks().acquire(transaction, row, step);
+    RowChange unlogged = lines.lastWrite(row);
+    Bytes before = Objects.requireNonNull(unlogged == null ? proposed : unlogged).after();
+    Bytes after = before == null ? null : update.of(before);
+    if (after == null) {
+      return false;
+    }
+    transaction.writes().put(step, new RowChange(table, key, before, after), trees);
+    transaction.wentAhead();
+    if (unlogged != null) {
+      lines.follow(transaction, row, update);
+    }
+    return true;
+  }
+
+public void lockValue(UniqueValue value) {
     transactions
         .locks()
         .acquire(

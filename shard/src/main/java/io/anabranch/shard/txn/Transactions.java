@@ -52,7 +52,8 @@ public final class Transactions {
 
   private final Term term;
   private final LockTable locks;
-  private final Saves saves;
+  private final EarlyReleases earlyReleases;
+ private final Saves saves;
   private final StagedLocks stagedLocks;
   private final Stager stager;
   private final UnappliedRows unapplied = new UnappliedRows();
@@ -72,7 +73,8 @@ public final class Transactions {
     this.locks =
         new LockTable(term::later, stagedLocks, term.shard().scheduler().random().nextLong());
     this.stager = new Stager(term, locks, stagedLocks, compiler);
-    this.saves = new Saves(term);
+    this.earlyReleases = new EarlyReleases(term, locks, stranded -> doom(stranded, stranded()));
+ this.saves = new Saves(term, earlyReleases);
     this.moveHistory = new MoveHistory(term.shard().store().appliedIndex());
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
@@ -111,6 +113,18 @@ public final class Transactions {
         "could not serialize access due to a concurrent schema change",
         detail,
         "Run the transaction again.");
+  }
+
+  private static SqlException stranded() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to concurrent update",
+        "It updated a row behind a transaction whose commit then failed, and the update does not hold without that one.",
+        "Run the transaction again.");
+  }
+
+  public EarlyReleases earlyReleases() {
+    return earlyReleases;
   }
 
   public LockTable locks() {
@@ -235,13 +249,23 @@ public final class Transactions {
   public void undoAfter(ShardTransaction transaction, int step) {
     locks.stopWaiting(transaction);
     if (step < transaction.step()) {
-      transaction.writes().undoAfter(step);
+      earlyReleases.undoAfter(transaction, step);
+ transaction.writes().undoAfter(step);
       transaction.moves().undoAfter(step);
       transaction.lineage().undoneAfter(step);
       saves.undoneAfter(transaction, step);
       stager.undoAfter(transaction, step);
       locks.releaseAfter(transaction, step);
     }
+  }
+
+  /** Passes on a committing transaction's rows, if they are hot. Its copy would still hold them. */
+  public boolean tryReleaseEarly(ShardTransaction transaction) {
+    boolean released = earlyReleases.tryRelease(transaction);
+    if (released) {
+      saves.erase(transaction);
+    }
+    return released;
   }
 
   public void stopStatement(ShardTransaction transaction, SqlException reason) {
@@ -541,6 +565,7 @@ private static boolean mayMeet(
   }
 
   private void free(ShardTransaction transaction) {
+ earlyReleases.failed(transaction);
     locks.stopWaiting(transaction);
     if (transaction.staging().writes() != null) {
       stager.discard(transaction);

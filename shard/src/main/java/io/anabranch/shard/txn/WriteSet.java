@@ -1,5 +1,6 @@
 package io.anabranch.shard.txn;
 
+import java.util.Objects;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.anabranch.base.Bytes;
@@ -108,6 +109,16 @@ public final class WriteSet {
   void restore(RowChange change) {
     memory.addRegardless(heapOf(change));
     add(new Write(0, change, 0, null));
+  }
+
+  /** Replaces a row's only version, because the row that it was made from has changed. */
+  void replace(RowChange change) {
+    Write old = Objects.requireNonNull(find(change.table(), change.key()));
+    var write = new Write(old.step(), change, old.cost(), null);
+    journal.set(journal.indexOf(old), write);
+    Objects.requireNonNull(latest.get(change.table())).byKey().put(change.key(), write);
+    bytes += sizeOf(change) - sizeOf(old.change());
+    memory.addRegardless(heapOf(change) - heapOf(old.change()));
   }
 
   private void add(Write write) {

@@ -91,6 +91,13 @@ final class TestTable {
         id);
   }
 
+  /** Returns an update of v that gives no rows back. */
+  Statement blindSet(int shard, long id, String value) {
+    Column target = table.column("v");
+    var assignment = new Operation.Assignment(target.id(), binder.assign(Parser.parseTerm(value), target));
+    return onRow(new Operation.Update(source(), List.of(assignment), List.of()), shard, id);
+  }
+
   Statement delete(int shard, long id) {
     return onRow(new Operation.Delete(source(), List.of()), shard, id);
   }
