@@ -66,7 +66,17 @@ public final class Outcomes {
 
   /** Completes once every commit that was acknowledged before the call is applied here. */
   public CompletableFuture<Void> settleAcknowledged(DatabaseId database) {
-    return term.confirm().thenCompose(_ -> settle(database, verdict -> verdict.state() == State.OPEN));
+    return term.confirm().thenCompose(_ -> settle(database, Outcomes::isOpen));
+  }
+
+  /**
+   * Lets acknowledged commits be applied before a switch looks at the tables, so that it finds the
+   * misfits that a client has just made or mended. One that is stuck does not hold the switch up,
+   * since a vote checks what is prepared and a swap translates it.
+   */
+  public CompletableFuture<Void> settleBeforeSwitch(DatabaseId database) {
+    CompletableFuture<Void> settled = settle(database, Outcomes::isOpen).exceptionally(_ -> null);
+    return settled.isDone() ? settled : settled.acceptEither(term.after(PATIENCE), _ -> {});
   }
 
   /**
@@ -78,7 +88,7 @@ public final class Outcomes {
         .thenCompose(_ ->
             settle(
                 DatabaseId.PRODUCTION,
-                verdict -> verdict.state() == State.OPEN && verdict.heldCut() == cutId));
+                verdict -> isOpen(verdict) && verdict.heldCut() == cutId));
   }
 
   public void tick() {
@@ -110,6 +120,10 @@ public final class Outcomes {
     return transaction.stage() == ShardTransaction.Stage.LOGGED
         ? term.after(ASK_AGAIN).thenCompose(_ -> verdictOn(id))
         : CompletableFuture.completedFuture(verdict(State.OPEN, 0));
+  }
+
+  private static boolean isOpen(Verdict verdict) {
+    return verdict.state() == State.OPEN;
   }
 
   private Verdict verdict(State state, long stamp) {

@@ -168,9 +168,9 @@ serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlock
 
   private void serveSwitches(Set<NodeKind> catalog, Set<NodeKind> deciders) {
     serve(SwitchRequests.Begin.class, catalog, (leader, request) -> leader.switches.begin(request));
-    serve(SwitchRequests.Watch.class, catalog, (leader, request) -> leader.switches.watch(request));
+    serve(SwitchRequests.Watch.class, catalog, (leader, request) -> leader.outcomes.settleBeforeSwitch(request.database()).thenCompose(_ -> leader.switches.watch(request)));
     serve(SwitchRequests.Pause.class, catalog, (leader, request) -> leader.switches.pause(request));
-    serve(SwitchRequests.Arm.class, catalog, (leader, request) -> leader.switches.arm(request));
+    serve(SwitchRequests.Arm.class, catalog, (leader, request) -> leader.outcomes.settleBeforeSwitch(request.database()).thenCompose(_ -> leader.switches.arm(request)));
     serve(
         SwitchRequests.Decide.class,
         deciders,
@@ -181,14 +181,20 @@ serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlock
         SwitchRequests.Cancel.class,
         deciders,
         (leader, request) -> leader.switches.cancel(request));
-    read(
-        SwitchRequests.Measure.class,
-        catalog,
-        (term, request) ->
+    serve(SwitchRequests.Measure.class, catalog, this::measure);
+
+serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
+  }
+
+  private CompletableFuture<SwitchRequests.Sizes> measure(Leader leader, SwitchRequests.Measure request) {
+    return leader
+        .term
+        .confirm()
+        .thenCompose(_ -> leader.outcomes.settleBeforeSwitch(request.database()))
+        .thenApply(_ ->
             new SwitchRequests.Sizes(
-                term.database(request.database()).sizes(shard.store()),
+                leader.term.database(request.database()).sizes(shard.store()),
                 shard.store().freeDiskBytes()));
-    serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
   }
 
   private void serveCuts(Set<NodeKind> catalog) {
