@@ -100,7 +100,6 @@ class RouterTest {
         .isEqualTo(new Pong(leader, false));
   }
 
-
   @Test
   void aRequestThatALeaderLostIsRepeatedOnceItLeadsAgain() {
     Router timeless = withoutTimers();

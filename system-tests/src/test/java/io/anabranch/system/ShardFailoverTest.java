@@ -45,9 +45,15 @@ class ShardFailoverTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "commit.preparing", "commit.prepared", "commit.released", "commit.deciding", "commit.decided", "commit.concluding", "commit.concluded", "commit.forgetting"
-
-})
+        "commit.preparing",
+        "commit.prepared",
+        "commit.released",
+        "commit.deciding",
+        "commit.decided",
+        "commit.concluding",
+        "commit.concluded",
+        "commit.forgetting"
+      })
   void aCommitSurvivesACrash(String step) throws Exception {
     crashAt(step, () -> null);
   }

@@ -5,19 +5,11 @@ import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorData;
-import io.anabranch.model.schema.IndexId;
-import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.protocol.Misfit;
-import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ForwardingDatabase;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
-import io.anabranch.store.TreeId;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * lost, and holds back a switch that the seed's state does not allow yet.
  */
 public record GuardedDatabase(Database below, Branch branch, LostRows lost, boolean maySwitch)
-    implements Database {
+    implements ForwardingDatabase {
   /** Returns the database itself if it needs no guard. */
   public static Database of(Database database, Branch branch, MirrorData data) {
     LostRows lost = data.lost();
@@ -53,53 +45,13 @@ public record GuardedDatabase(Database below, Branch branch, LostRows lost, bool
   }
 
   @Override
-  public Schema schema() {
-    return below.schema();
-  }
-
-  @Override
   public TableReader table(TableId table, StoreReader store) {
     lost.requireRowsOf(branch);
     return below.table(table, store);
   }
 
   @Override
-  public Set<IndexId> unfinishedIndexes(TableId table, StoreReader store) {
-    return below.unfinishedIndexes(table, store);
-  }
-
-  @Override
-  public int rowCost(TableId table) {
-    return below.rowCost(table);
-  }
-
-  @Override
-  public TableReader shadow(TableId table, StoreReader store) {
-    return below.shadow(table, store);
-  }
-
-  @Override
   public boolean switchPlanned() {
     return maySwitch && below.switchPlanned();
-  }
-
-  @Override
-  public boolean hasMisfits(TableId table, StoreReader store) {
-    return below.hasMisfits(table, store);
-  }
-
-  @Override
-  public Set<TreeId> switchTrees(SwitchPlan plan) {
-    return below.switchTrees(plan);
-  }
-
-  @Override
-  public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
-    return below.switchMisfits(plan, store, limit);
-  }
-
-  @Override
-  public List<SwitchRequests.TableSize> sizes(Store store) {
-    return below.sizes(store);
   }
 }

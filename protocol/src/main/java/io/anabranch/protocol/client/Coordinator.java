@@ -1,6 +1,5 @@
 package io.anabranch.protocol.client;
 
-import java.util.concurrent.Future;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Commits one transaction: asks all its shards for their votes at once, and then tells them the
@@ -61,7 +61,7 @@ final class Coordinator {
       askLast(hottest);
     }
 
-if (steps.size() > 1) {
+    if (steps.size() > 1) {
       Failpoints.reach("commit.voted");
     }
     return conclude();
@@ -86,7 +86,12 @@ if (steps.size() > 1) {
     Step step = Objects.requireNonNull(steps.get(shard));
     List<Integer> others = steps.keySet().stream().filter(other -> other != shard).toList();
     boolean askedBefore = votes.containsKey(shard);
-    return cluster.router().callWith(shard, again -> new Commit(step, others, turn, seen, again || askedBefore), Router.PATIENCE);
+    return cluster
+        .router()
+        .callWith(
+            shard,
+            again -> new Commit(step, others, turn, seen, again || askedBefore),
+            Router.PATIENCE);
   }
 
   /** Waits for all the votes, or for the first refusal, which frees the other shards' rows. */

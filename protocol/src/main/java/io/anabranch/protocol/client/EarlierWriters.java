@@ -7,8 +7,8 @@ import io.anabranch.protocol.sql.TransactionId;
 
 /**
  * The shards on which a connection's open transaction has updated a row ahead of its previous
- * writer's commit. The holder of a lock must see all that earlier holders wrote, on any shard, so it
- * waits for those commits before it reads.
+ * writer's commit. The holder of a lock must see all that earlier holders wrote, on any shard, so
+ * it waits for those commits before it reads.
  */
 final class EarlierWriters {
   private final ClusterClient cluster;
@@ -33,7 +33,8 @@ final class EarlierWriters {
   void await() {
     if (!isEmpty()) {
       shards.entries().stream()
-          .map(entry -> cluster.router().call(entry.getValue(), new AwaitEarlierWriters(entry.getKey())))
+          .map(entry ->
+              cluster.router().call(entry.getValue(), new AwaitEarlierWriters(entry.getKey())))
           .toList()
           .forEach(cluster::await);
       shards.clear();

@@ -50,15 +50,16 @@ public final class Session {
   private final ClusterClient cluster;
   private final DatabaseClient database;
   private final Cancellation cancellation;
- private final EarlierWriters earlierWriters;
+  private final EarlierWriters earlierWriters;
   private @Nullable Duration lockTimeout;
-  private CompletableFuture<SortedMap<Integer, Long>> lastCommit = CompletableFuture.completedFuture(Collections.emptySortedMap());
+  private CompletableFuture<SortedMap<Integer, Long>> lastCommit =
+      CompletableFuture.completedFuture(Collections.emptySortedMap());
 
   Session(ClusterClient cluster, DatabaseClient database) {
     this.cluster = cluster;
     this.database = database;
     this.cancellation = new Cancellation(cluster.router());
- this.earlierWriters = new EarlierWriters(cluster);
+    this.earlierWriters = new EarlierWriters(cluster);
   }
 
   /** Runs a statement on the given shards, and commits it on all or none. */
@@ -103,7 +104,7 @@ public final class Session {
   public ReadPoint readPoint(
       long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
     earlierWriters.await();
- Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
+    Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
     return possible.size() == 1
             && (indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))
         ? ReadPoint.ofOneShard(cluster, possible.iterator().next())
@@ -161,7 +162,10 @@ public final class Session {
     cancellation.clear();
   }
 
-  /** Returns the position, on each shard that it wrote, of the last commit that wrote anything. A commit on several shards gets its positions just after it is acknowledged, so this may wait. */
+  /**
+   * Returns the position, on each shard that it wrote, of the last commit that wrote anything. A
+   * commit on several shards gets its positions just after it is acknowledged, so this may wait.
+   */
   public SortedMap<Integer, Long> lastCommit() {
     try {
       return cluster.scheduler().await(lastCommit);
@@ -201,7 +205,8 @@ public final class Session {
     }
     cluster.slots().giveBack(id);
     if (answer.position() != StatementRequests.NO_POSITION) {
-      lastCommit = CompletableFuture.completedFuture(new TreeMap<>(Map.of(shard, answer.position())));
+      lastCommit =
+          CompletableFuture.completedFuture(new TreeMap<>(Map.of(shard, answer.position())));
     }
     return Result.of(plan, List.of(database.pageOf(shard, answer.reply())));
   }
@@ -319,7 +324,7 @@ public final class Session {
     lastCommit = positions.thenCompose(written -> written.isEmpty() ? earlier : positions);
   }
 
-ClusterClient cluster() {
+  ClusterClient cluster() {
     return cluster;
   }
 
@@ -328,10 +333,10 @@ ClusterClient cluster() {
   }
 
   EarlierWriters earlierWriters() {
- return earlierWriters;
- }
+    return earlierWriters;
+  }
 
- Cancellation cancellation() {
+  Cancellation cancellation() {
     return cancellation;
   }
 }

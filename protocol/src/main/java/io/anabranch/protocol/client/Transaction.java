@@ -1,9 +1,5 @@
 package io.anabranch.protocol.client;
 
-import com.google.common.collect.Iterables;
-import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.sql.CommitRequests.Turn;
-import io.anabranch.protocol.sql.CommitRequests.Commit;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
@@ -11,11 +7,12 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
-import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
-import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
@@ -42,7 +39,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +50,7 @@ public final class Transaction {
   static final Duration UNDO_WAIT = Duration.ofSeconds(1);
 
   private static final int TRIES_AT_ONE_INSTANT = 3;
- private static final String DATA_EXCEPTIONS = "22";
+  private static final String DATA_EXCEPTIONS = "22";
 
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
   public interface Running {
@@ -68,7 +64,7 @@ public final class Transaction {
     int keepThrough;
     long lockWaitNanos;
     boolean large;
- boolean ahead;
+    boolean ahead;
 
     /** The first step that wrote or locked something, or none. */
     int firstEffect = Integer.MAX_VALUE;
@@ -141,7 +137,7 @@ public final class Transaction {
     session.cancellation().check();
     if (!session.earlierWriters().isEmpty()) {
       if (plan.operation() instanceof Operation.Update && shards.size() == 1) {
-        Arguments arguments = Iterables.getOnlyElement(shards.values());
+        Arguments arguments = shards.values().iterator().next();
         if (!arguments.keys().isEmpty() && arguments.ranges().isEmpty()) {
           return () -> updateAhead(plan, shards, arguments.keys().size());
         }
@@ -299,7 +295,7 @@ public final class Transaction {
         .forEach(receipt -> positions.put(receipt.getKey(), receipt.getValue()));
     session.committed(CompletableFuture.completedFuture(positions));
 
-riding.keySet().forEach(this::leave);
+    riding.keySet().forEach(this::leave);
     riding.clear();
     end(true);
   }
@@ -332,12 +328,12 @@ riding.keySet().forEach(this::leave);
     large.forEach(shard -> cluster.awaitDrain(shard, id));
   }
 
-private void end(boolean outcomeKnown) {
+  private void end(boolean outcomeKnown) {
     if (ended) {
       return;
     }
     ended = true;
- session.earlierWriters().remove(id);
+    session.earlierWriters().remove(id);
     var calls = new ArrayList<CompletableFuture<Done>>();
     for (int shard : List.copyOf(parts.keySet())) {
       calls.add(cluster.router().call(shard, new Rollback(id)));

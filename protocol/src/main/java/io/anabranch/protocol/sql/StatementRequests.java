@@ -11,7 +11,6 @@ import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** What gateways send to shard leaders to run statements. Every request may be repeated. */
@@ -119,10 +118,16 @@ public final class StatementRequests {
    *
    * @param lockWaitNanos how long an open transaction has waited for locks on this shard so far
    * @param large whether the transaction is staged, so that its commit will take time to drain
- * @param ahead whether it has updated a row whose previous writer may not be visible yet
- */
+   * @param ahead whether it has updated a row whose previous writer may not be visible yet
+   */
   public record Answer(
-      Reply reply, long token, long lockWaitNanos, long position, boolean large, boolean ahead, Seen seen) {}
+      Reply reply,
+      long token,
+      long lockWaitNanos,
+      long position,
+      boolean large,
+      boolean ahead,
+      Seen seen) {}
 
   /**
    * Reads without locks, from one snapshot.
@@ -175,7 +180,9 @@ public final class StatementRequests {
   /** Only takes the step, which stops a running statement and undoes what is not kept. */
   public record Rewind(Step step) implements Request<Done> {}
 
-  /** Waits until the previous writers of the rows that a transaction updated are visible or gone. */
+  /**
+   * Waits until the previous writers of the rows that a transaction updated are visible or gone.
+   */
   public record AwaitEarlierWriters(TransactionId transaction) implements Request<Done> {}
 
   /** Fails the transaction's running statement with 57014, unless it is already committing. */
@@ -228,5 +235,4 @@ public final class StatementRequests {
   public record Ride(
       Step step, DatabaseId database, long switchId, Map<TableId, List<Bytes>> firstRows, Seen seen)
       implements Request<Done> {}
-
-  }
+}

@@ -1,7 +1,7 @@
 package io.anabranch.shard.commit;
 
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.txn.ShardTransaction;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,11 @@
 package io.anabranch.shard.commit;
 
-import io.anabranch.shard.txn.EarlyReleases;
-import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Applier;
@@ -49,8 +48,8 @@ public final class Committer {
   }
 
   /**
-   * Commits, once any other shards have prepared, and ends the transaction. If it fails
-   * with a {@link SqlException} it logged nothing that commits.
+   * Commits, once any other shards have prepared, and ends the transaction. If it fails with a
+   * {@link SqlException} it logged nothing that commits.
    */
   public CompletableFuture<Long> commit(
       ShardTransaction transaction, @Nullable Reply reply, List<Integer> others) {
@@ -96,7 +95,9 @@ public final class Committer {
             && transactions.tryReleaseEarly(transaction));
   }
 
-  /** Prepares, as a vote among the other shards' or else to ride a switch. Gives the vote's stamp. */
+  /**
+   * Prepares, as a vote among the other shards' or else to ride a switch. Gives the vote's stamp.
+   */
   CompletableFuture<Long> prepare(
       ShardTransaction transaction, List<Integer> others, Prepared.@Nullable Rider rider) {
     if (rider != null && transaction.staging().writes() != null) {
@@ -108,7 +109,9 @@ public final class Committer {
               "Commit the DDL and the rows in separate transactions."));
     }
     return whenAdmitted(
-        transaction, rider == null, changes -> {
+        transaction,
+        rider == null,
+        changes -> {
           List<LockKey> otherLocks =
               transaction.locks().stream()
                   .map(SavedTransaction.HeldLock::key)
@@ -130,7 +133,8 @@ public final class Committer {
                   rider,
                   staged,
                   rider == null ? new Prepared.Vote(others, stamp) : null);
-          return term.propose(new ShardCommand.Prepare(transaction.id(), prepared), isBrief(transaction))
+          return term.propose(
+                  new ShardCommand.Prepare(transaction.id(), prepared), isBrief(transaction))
               .thenApply(_ -> stamp);
         });
   }
@@ -157,10 +161,11 @@ public final class Committer {
   }
 
   private static boolean isBrief(ShardTransaction transaction) {
-    return transaction.staging().writes() == null && transaction.locks().size() <= SMALL_COMMIT_ROWS;
+    return transaction.staging().writes() == null
+        && transaction.locks().size() <= SMALL_COMMIT_ROWS;
   }
 
-/** Any wait starts the checks over, since the log must take what was checked in the same task. */
+  /** Any wait starts the checks over, since the log must take what was checked in the same task. */
   private CompletableFuture<Long> whenAdmitted(
       ShardTransaction transaction,
       boolean votes,
@@ -187,12 +192,11 @@ public final class Committer {
       return obstacle.thenCompose(_ -> whenAdmitted(transaction, votes, log));
     }
     transaction.logged();
- transactions.earlyReleases().logged(transaction);
+    transactions.earlyReleases().logged(transaction);
     return log.apply(changes);
   }
 
-  private @Nullable CompletableFuture<Void> obstacle(
-      ShardTransaction transaction, boolean votes) {
+  private @Nullable CompletableFuture<Void> obstacle(ShardTransaction transaction, boolean votes) {
     transaction.requireAlive();
     term.database(transaction.database());
     CompletableFuture<Void> unsettled = transactions.earlyReleases().turnOf(transaction);
@@ -235,7 +239,9 @@ public final class Committer {
    */
   private List<LockKey> passOnRows(ShardTransaction transaction, List<RowChange> changes) {
     // Until a move is applied, the next writer could not tell it from a delete.
-    if (transaction.staging().writes() != null || changes.size() > SMALL_COMMIT_ROWS || !transaction.moves().isEmpty()) {
+    if (transaction.staging().writes() != null
+        || changes.size() > SMALL_COMMIT_ROWS
+        || !transaction.moves().isEmpty()) {
       return List.of();
     }
     var rows = new ArrayList<LockKey>(changes.size());

@@ -87,8 +87,7 @@ public final class Outcomes {
     return term.settled()
         .thenCompose(_ ->
             settle(
-                DatabaseId.PRODUCTION,
-                verdict -> isOpen(verdict) && verdict.heldCut() == cutId));
+                DatabaseId.PRODUCTION, verdict -> isOpen(verdict) && verdict.heldCut() == cutId));
   }
 
   public void tick() {
@@ -147,7 +146,10 @@ public final class Outcomes {
   }
 
   private CompletableFuture<Void> settle(
-      ShardTransaction transaction, Prepared record, Predicate<Verdict> comesLater, long deadlineNanos) {
+      ShardTransaction transaction,
+      Prepared record,
+      Predicate<Verdict> comesLater,
+      long deadlineNanos) {
     if (transaction.ended().isDone()) {
       return CompletableFuture.completedFuture(null);
     }
@@ -162,7 +164,9 @@ public final class Outcomes {
                     .thenCompose(_ -> settle(transaction, record, comesLater, deadlineNanos)));
   }
 
-  /** Asks the other shards, and concludes as soon as their verdicts allow. Gives those that came. */
+  /**
+   * Asks the other shards, and concludes as soon as their verdicts allow. Gives those that came.
+   */
   private CompletableFuture<List<Verdict>> poll(ShardTransaction transaction, Prepared record) {
     var inquiry = new Inquire(transaction.id());
     List<CompletableFuture<Verdict>> calls =
@@ -188,7 +192,8 @@ public final class Outcomes {
         });
   }
 
-  private static Conclude commitOf(ShardTransaction transaction, Prepared record, List<Verdict> verdicts) {
+  private static Conclude commitOf(
+      ShardTransaction transaction, Prepared record, List<Verdict> verdicts) {
     return new Conclude(
         transaction.id(),
         true,

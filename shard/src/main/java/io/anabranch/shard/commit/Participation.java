@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** This shard's part in a commit: it votes once, however often it is asked, and applies the outcome. */
+/**
+ * This shard's part in a commit: it votes once, however often it is asked, and applies the outcome.
+ */
 public final class Participation {
   private final Term term;
   private final Transactions transactions;
@@ -59,7 +61,7 @@ public final class Participation {
         : prepare(transaction, request.others(), null);
   }
 
-/** Prepares a transaction that a schema switch decides. Its caller must also conclude it. */
+  /** Prepares a transaction that a schema switch decides. Its caller must also conclude it. */
   public CompletableFuture<Vote> prepareRider(Step step, Prepared.Rider rider) {
     CompletableFuture<Vote> earlier = earlierVote(step.transaction());
     return earlier != null ? earlier : prepare(transactions.enter(step), List.of(), rider);
@@ -139,7 +141,8 @@ public final class Participation {
             }));
   }
 
-  private CompletableFuture<Vote> answer(ShardTransaction transaction, CompletableFuture<Vote> vote) {
+  private CompletableFuture<Vote> answer(
+      ShardTransaction transaction, CompletableFuture<Vote> vote) {
     return transaction
         .answers()
         .answerVoteWith(

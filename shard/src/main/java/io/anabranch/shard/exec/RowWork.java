@@ -38,7 +38,7 @@ final class RowWork {
   private final LocalShard shard;
   private final Frame frame;
   private final boolean returns;
- private final boolean mayGoAhead;
+  private final boolean mayGoAhead;
   private final List<Tuple> results = new ArrayList<>(0);
   private final List<Bytes> moved = new ArrayList<>(0);
   private long resultBytes;
@@ -105,7 +105,7 @@ final class RowWork {
   boolean skipsLockedRows() {
     Locking locking = locking();
 
-if (locking == Locking.NOWAIT) {
+    if (locking == Locking.NOWAIT) {
       throw new SqlException(
           SqlState.LOCK_NOT_AVAILABLE,
           "could not obtain lock on row in relation \"" + rules.table().name() + "\"");
@@ -144,7 +144,8 @@ if (locking == Locking.NOWAIT) {
         return null;
       }
       Bytes after = rules.complete(plan.assign(frame.row(row), row));
-      return rules.key(after).equals(key) && rules.uniqueValues(after).equals(rules.uniqueValues(row))
+      return rules.key(after).equals(key)
+              && rules.uniqueValues(after).equals(rules.uniqueValues(row))
           ? after
           : null;
     } catch (SqlException e) {

@@ -295,9 +295,12 @@ final class RunningStatement implements ShardTransaction.Running {
       } else if (waits) {
         awaitLock(lock, () -> lockAdvisory(true));
         return;
-      } else if (transactions.preparedHolder(lock) instanceof CompletableFuture<Void> concluded) {
-        after(concluded, _ -> lockAdvisory(false));
-        return;
+      } else {
+        CompletableFuture<Void> concluded = transactions.preparedHolder(lock);
+        if (concluded != null) {
+          after(concluded, _ -> lockAdvisory(false));
+          return;
+        }
       }
     }
     finish(new Reply.Page(List.of(), acquired, List.of(), null, false));
@@ -321,7 +324,7 @@ final class RunningStatement implements ShardTransaction.Running {
       turn.thenRun(granted);
     }
 
-if (statement.lockTimeout() != null) {
+    if (statement.lockTimeout() != null) {
       lockTimer =
           term.schedule(
               statement.lockTimeout(),

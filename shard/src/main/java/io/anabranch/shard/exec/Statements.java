@@ -118,8 +118,8 @@ public final class Statements {
                                 transaction.lockWaitNanos(),
                                 StatementRequests.NO_POSITION,
                                 transaction.staging().writes() != null,
- transaction.isAhead(),
- cuts.seen()));
+                                transaction.isAhead(),
+                                cuts.seen()));
                   }));
     }
     return attach(transaction);
@@ -133,9 +133,11 @@ public final class Statements {
   }
 
   /** Completes once every commit on which a transaction's updates rest is applied here. */
-  public CompletableFuture<Done> awaitEarlierWriters(StatementRequests.AwaitEarlierWriters request) {
+  public CompletableFuture<Done> awaitEarlierWriters(
+      StatementRequests.AwaitEarlierWriters request) {
     ShardTransaction transaction = transactions.find(request.transaction());
-    CompletableFuture<Void> turn = transaction == null ? null : transactions.earlyReleases().turnOf(transaction);
+    CompletableFuture<Void> turn =
+        transaction == null ? null : transactions.earlyReleases().turnOf(transaction);
     if (turn != null) {
       return turn.thenCompose(_ -> awaitEarlierWriters(request));
     }

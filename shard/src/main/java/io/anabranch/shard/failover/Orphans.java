@@ -72,7 +72,7 @@ public final class Orphans {
   private boolean isSuspect(ShardTransaction transaction, Set<TransactionId> holders) {
     return holders.contains(transaction.id())
         || transactions.earlyReleases().includes(transaction)
- || transaction.isAwaitedElsewhere()
+        || transaction.isAwaitedElsewhere()
         || transaction.idleTicks() >= OVERDUE_TICKS;
   }
 

@@ -1,8 +1,8 @@
 package io.anabranch.shard.failover;
 
-import io.anabranch.shard.txn.EarlyReleases;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.EarlyReleases;
 import io.anabranch.shard.txn.Saves;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -61,7 +61,7 @@ public final class Succession {
     return prepare(cause, term.nanos() + HEAVY_PATIENCE.toNanos());
   }
 
-public void tick() {
+  public void tick() {
     leavingTicks = Math.max(0, leavingTicks - 1);
     List<ShardTransaction> all = transactions.all();
     long held = all.stream().mapToLong(Succession::savedWeight).sum();
@@ -94,7 +94,9 @@ public void tick() {
     }
     EarlyReleases earlyReleases = transactions.earlyReleases();
     earlyReleases.pause(LEAVING_TICKS);
-    if (!earlyReleases.isEmpty() && cause != HandoverCause.TROUBLE && term.nanos() - deadlineNanos < 0) {
+    if (!earlyReleases.isEmpty()
+        && cause != HandoverCause.TROUBLE
+        && term.nanos() - deadlineNanos < 0) {
       // No copy can hold the line of a hot row's writers, so the lines end first.
       return earlyReleases
           .settled()
@@ -111,8 +113,8 @@ public void tick() {
         .settled()
         .thenApply(_ -> {
           leavingTicks = LEAVING_TICKS;
- earlyReleases.pause(LEAVING_TICKS);
- behind().forEach(saves::save);
+          earlyReleases.pause(LEAVING_TICKS);
+          behind().forEach(saves::save);
           return true;
         });
   }

@@ -1,7 +1,5 @@
 package io.anabranch.shard.leader;
 
-import io.anabranch.shard.commit.Decisions;
-import io.anabranch.shard.commit.Outcomes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
@@ -9,6 +7,8 @@ import io.anabranch.raft.RaftException;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.shard.commit.Committer;
 import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.commit.Decisions;
+import io.anabranch.shard.commit.Outcomes;
 import io.anabranch.shard.commit.Participation;
 import io.anabranch.shard.commit.WriteTimes;
 import io.anabranch.shard.exec.Cursors;
@@ -55,7 +55,7 @@ public final class Leader {
   final Queries queries;
   final PastQueries pastQueries;
   final Statements statements;
-  
+
   final Participation participation;
   final Outcomes outcomes;
   final Decisions decisions;
@@ -85,7 +85,7 @@ public final class Leader {
     var committer = new Committer(term, transactions, gates, cuts, writeTimes);
     succession = new Succession(term, transactions);
     statements = new Statements(term, transactions, reads, committer, cuts, succession);
-    
+
     participation = new Participation(term, transactions, committer, cuts);
     outcomes = new Outcomes(term, transactions, participation, cuts);
     decisions = new Decisions(term);
@@ -181,7 +181,7 @@ public final class Leader {
     statements.tick();
     orphans.tick();
     succession.tick();
- transactions.earlyReleases().tick();
+    transactions.earlyReleases().tick();
 
     outcomes.tick();
     decisions.tick();

@@ -1,6 +1,5 @@
 package io.anabranch.shard.leader;
 
-import io.anabranch.protocol.sql.CommitRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -14,6 +13,7 @@ import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.sql.CommitRequests;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
@@ -99,18 +99,28 @@ public final class LeaderEndpoints {
         StatementRequests.Interrupt.class,
         gateways,
         (leader, request) -> leader.statements.interrupt(request));
-    serve(StatementRequests.AwaitEarlierWriters.class, gateways, (leader, request) -> leader.statements.awaitEarlierWriters(request));
-    serve(StatementRequests.AwaitDrain.class,
+    serve(
+        StatementRequests.AwaitEarlierWriters.class,
+        gateways,
+        (leader, request) -> leader.statements.awaitEarlierWriters(request));
+    serve(
+        StatementRequests.AwaitDrain.class,
         gateways,
         (leader, request) -> leader.statements.awaitDrain(request));
     serve(
         StatementRequests.Rollback.class,
         gateways,
         (leader, request) -> leader.statements.rollback(request));
-    serve(CommitRequests.Commit.class, gateways, (leader, request) -> leader.participation.vote(request));
-    serve(CommitRequests.Conclude.class, gateways, (leader, request) -> leader.participation.conclude(request));
+    serve(
+        CommitRequests.Commit.class,
+        gateways,
+        (leader, request) -> leader.participation.vote(request));
+    serve(
+        CommitRequests.Conclude.class,
+        gateways,
+        (leader, request) -> leader.participation.conclude(request));
 
-serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders.ride(request));
+    serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders.ride(request));
     serveAtOnce(
         StatementRequests.KeepAlive.class,
         gateways,
@@ -125,7 +135,7 @@ serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders
     serve(ShardRequests.ReadPosition.class, NodeKind.ANY, LeaderEndpoints::position);
   }
 
-/** A replica serves these whether or not it still leads. */
+  /** A replica serves these whether or not it still leads. */
   private void serveCursors(Cursors cursors, Set<NodeKind> gateways) {
     serveOnLoop(StatementRequests.Fetch.class, gateways, cursors::fetch);
     serveOnLoop(
@@ -160,17 +170,32 @@ serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders
   }
 
   private void serveShards(Set<NodeKind> shards) {
-    serve(PeerRequests.Inquire.class, shards, (leader, request) -> leader.outcomes.inquire(request));
+    serve(
+        PeerRequests.Inquire.class, shards, (leader, request) -> leader.outcomes.inquire(request));
     serve(PeerRequests.ListPrepared.class, shards, (leader, _) -> leader.decisions.listPrepared());
 
-serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
+    serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
   }
 
   private void serveSwitches(Set<NodeKind> catalog, Set<NodeKind> deciders) {
     serve(SwitchRequests.Begin.class, catalog, (leader, request) -> leader.switches.begin(request));
-    serve(SwitchRequests.Watch.class, catalog, (leader, request) -> leader.outcomes.settleBeforeSwitch(request.database()).thenCompose(_ -> leader.switches.watch(request)));
+    serve(
+        SwitchRequests.Watch.class,
+        catalog,
+        (leader, request) ->
+            leader
+                .outcomes
+                .settleBeforeSwitch(request.database())
+                .thenCompose(_ -> leader.switches.watch(request)));
     serve(SwitchRequests.Pause.class, catalog, (leader, request) -> leader.switches.pause(request));
-    serve(SwitchRequests.Arm.class, catalog, (leader, request) -> leader.outcomes.settleBeforeSwitch(request.database()).thenCompose(_ -> leader.switches.arm(request)));
+    serve(
+        SwitchRequests.Arm.class,
+        catalog,
+        (leader, request) ->
+            leader
+                .outcomes
+                .settleBeforeSwitch(request.database())
+                .thenCompose(_ -> leader.switches.arm(request)));
     serve(
         SwitchRequests.Decide.class,
         deciders,
@@ -183,10 +208,11 @@ serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlock
         (leader, request) -> leader.switches.cancel(request));
     serve(SwitchRequests.Measure.class, catalog, this::measure);
 
-serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
+    serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
   }
 
-  private CompletableFuture<SwitchRequests.Sizes> measure(Leader leader, SwitchRequests.Measure request) {
+  private CompletableFuture<SwitchRequests.Sizes> measure(
+      Leader leader, SwitchRequests.Measure request) {
     return leader
         .term
         .confirm()
@@ -242,13 +268,15 @@ serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
         .thenCompose(_ ->
             leader.cuts.stands(request.cutId())
                 ? CompletableFuture.anyOf(
-                    leader.outcomes.settleBeforeCut(request.cutId()), Objects.requireNonNull(leader.cuts.hold()))
+                    leader.outcomes.settleBeforeCut(request.cutId()),
+                    Objects.requireNonNull(leader.cuts.hold()))
                 : CompletableFuture.completedFuture(null))
         .thenApply(_ -> new CutRequests.Held(leader.cuts.stands(request.cutId())));
   }
 
   /** An acknowledged commit has no position until it is concluded. */
-  private static CompletableFuture<Position> position(Leader leader, ShardRequests.ReadPosition request) {
+  private static CompletableFuture<Position> position(
+      Leader leader, ShardRequests.ReadPosition request) {
     return leader
         .outcomes
         .settleAcknowledged(request.database())

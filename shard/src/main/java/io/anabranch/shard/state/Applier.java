@@ -139,7 +139,9 @@ public final class Applier {
             ? OptionalLong.of(Objects.requireNonNullElse(conclude.stamp(), 0L))
             : OptionalLong.empty());
     if (conclude.commit() && prepared.vote() != null) {
-      state.decisions().put(batch, id, new ShardState.Decision(prepared.others(), conclude.stamp()));
+      state
+          .decisions()
+          .put(batch, id, new ShardState.Decision(prepared.others(), conclude.stamp()));
     }
     if (conclude.commit() && role.database(prepared.database()) != null) {
       long position =

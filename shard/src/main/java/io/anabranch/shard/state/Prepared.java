@@ -63,7 +63,13 @@ public record Prepared(
     List<RowChange> all =
         Stream.concat(translated.changes.stream(), rider.firstRows().stream()).toList();
     return new Prepared(
-        database, decider, all, translated.locks, new Rider(switchId, List.of(), true), staged, vote);
+        database,
+        decider,
+        all,
+        translated.locks,
+        new Rider(switchId, List.of(), true),
+        staged,
+        vote);
   }
 
   /** Returns whether it wrote or locked rows of a table that a swap changes. */

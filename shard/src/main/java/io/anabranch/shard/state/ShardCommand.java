@@ -29,7 +29,8 @@ public sealed interface ShardCommand {
   }
 
   /**
-   * Commits a transaction's changes here, or else what it has staged, and records its outcome. With other shards, it is the last of their votes.
+   * Commits a transaction's changes here, or else what it has staged, and records its outcome. With
+   * other shards, it is the last of their votes.
    *
    * @param reply what to tell a gateway that repeats an autocommit statement
    */

@@ -118,7 +118,10 @@ final class Attempt {
   CompletableFuture<Void> arm(long rows, Supplier<CompletableFuture<Misfit.Listing>> misfits) {
     Failpoints.reach("switch.arming");
     // A swap could not translate the line of a row's writers, and no new one forms from here on.
-    return transactions.earlyReleases().settled().thenCompose(_ -> term.settled())
+    return transactions
+        .earlyReleases()
+        .settled()
+        .thenCompose(_ -> term.settled())
         .thenCompose(_ -> resets ? preparedEnded() : CompletableFuture.completedFuture(null))
         .thenCompose(_ -> {
           if (stage == Stage.CHECKING && !(shadowsComplete() && preparedFit())) {

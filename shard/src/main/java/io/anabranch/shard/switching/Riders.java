@@ -1,6 +1,5 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.anabranch.model.change.SchemaChange;
@@ -8,6 +7,7 @@ import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.commit.Cuts;
@@ -63,7 +63,8 @@ public final class Riders {
           transactions.beginIfNew(request.step(), request.database());
           return participation.prepareRider(
               request.step(), new Prepared.Rider(request.switchId(), rows, false));
-        }).thenApply(_ -> Done.DONE);
+        })
+        .thenApply(_ -> Done.DONE);
   }
 
   /** Concludes those whose switch has ended here. */

@@ -1,13 +1,8 @@
 package io.anabranch.shard.term;
 
 import io.anabranch.base.WireTag;
-import io.anabranch.net.Done;
 import io.anabranch.net.Message;
-import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
-import io.anabranch.protocol.ShardRequests;
-import io.anabranch.protocol.sql.StampRequests.Stamp;
-import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.shard.state.TreeProgress;
@@ -49,7 +44,7 @@ public final class PeerRequests {
 
   public record PreparedIds(List<TransactionId> transactions) {}
 
-/** Asks who waits for whom. */
+  /** Asks who waits for whom. */
   public record ListWaits() implements Request<Waits> {}
 
   /** One wait for a lock. Its number tells it from any other wait of the same two. */

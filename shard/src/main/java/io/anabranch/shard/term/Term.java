@@ -13,9 +13,6 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import java.time.Duration;
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,7 +30,7 @@ public final class Term {
   private final long number;
   private final LocalShard shard;
   private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
-  
+
   private final Stamps stamps = new Stamps(this);
   private long bytesInFlight;
   private boolean ended;
@@ -152,7 +149,7 @@ public final class Term {
 
   /** Sends a request to the leader of a shard of this cluster. */
   public <R> CompletableFuture<R> call(int to, Request<R> request, Duration patience) {
-    
+
     return onLoop(shard.router().call(to, request, patience));
   }
 

@@ -1,7 +1,6 @@
 package io.anabranch.shard.txn;
 
 import io.anabranch.protocol.sql.CommitRequests.Vote;
-import io.anabranch.net.Done;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -78,5 +77,4 @@ public final class Answers {
     }
     return conclusion;
   }
-
 }

@@ -1,9 +1,9 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.model.schema.TableId;
-import io.anabranch.model.row.RowChange;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.Term;
 import java.util.ArrayList;
@@ -38,7 +38,8 @@ public final class EarlyReleases {
   /** One place in a row's line. One that was first from the start has no update. */
   private record Place(ShardTransaction writer, LockKey row, int step, @Nullable Update update) {
     RowChange change() {
-      return Objects.requireNonNull(writer.writes().find(new TableId(row.object()), row.value())).change();
+      return Objects.requireNonNull(writer.writes().find(new TableId(row.object()), row.value()))
+          .change();
     }
   }
 
@@ -72,7 +73,6 @@ public final class EarlyReleases {
   boolean tryRelease(ShardTransaction transaction) {
     if (pausedTicks > 0
         || released.size() >= MAX_RELEASED
-        
         || transaction.needsTranslating()
         || transaction.translating() != null
         || !(isBehindOthers(transaction) || locks.isWaitedFor(transaction))) {
@@ -108,7 +108,9 @@ public final class EarlyReleases {
         ? CompletableFuture.completedFuture(null)
         : term.onLoop(
             CompletableFuture.allOf(
-                released.stream().map(ShardTransaction::rowsFinal).toArray(CompletableFuture<?>[]::new)));
+                released.stream()
+                    .map(ShardTransaction::rowsFinal)
+                    .toArray(CompletableFuture<?>[]::new)));
   }
 
   /** Returns the next moment at which it may be first in all its lines, or null if it is. */
@@ -130,7 +132,8 @@ public final class EarlyReleases {
 
   /** Returns whether any of its writes rests on one that is not logged yet. */
   public boolean isBehindOthers(ShardTransaction transaction) {
-    return placesOf(transaction).stream().anyMatch(place -> writerBefore(transaction, place.row()) != null);
+    return placesOf(transaction).stream()
+        .anyMatch(place -> writerBefore(transaction, place.row()) != null);
   }
 
   boolean hasLine(LockKey row) {
@@ -156,7 +159,7 @@ public final class EarlyReleases {
 
   /** Puts the holder of a row's lock in line, with the write that it has just made. */
   void follow(ShardTransaction transaction, LockKey row, Update update) {
- join(new Place(transaction, row, transaction.step(), update));
+    join(new Place(transaction, row, transaction.step(), update));
   }
 
   /** Takes out a transaction whose commit or prepare is proposed in this task. */
@@ -193,7 +196,7 @@ public final class EarlyReleases {
   private void updateAgainBehind(Place gone, Set<ShardTransaction> stranded) {
     List<Place> line = Objects.requireNonNull(lines.get(gone.row()));
     RowChange lost = gone.change();
- Bytes row = lost.before();
+    Bytes row = lost.before();
     for (Place next : line.subList(line.indexOf(gone) + 1, line.size())) {
       Failpoints.reach("commit.updating-again");
       Bytes after = row == null ? null : Objects.requireNonNull(next.update()).of(row);
@@ -231,5 +234,4 @@ public final class EarlyReleases {
       lines.remove(place.row());
     }
   }
-
 }

@@ -149,7 +149,8 @@ public final class LockTable {
   }
 
   boolean isWaitedFor(ShardTransaction holder) {
-    return !queues.isEmpty() && holder.locks().stream().anyMatch(held -> queues.containsKey(held.key()));
+    return !queues.isEmpty()
+        && holder.locks().stream().anyMatch(held -> queues.containsKey(held.key()));
   }
 
   public List<WaitsFor> waits() {

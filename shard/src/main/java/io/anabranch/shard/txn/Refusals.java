@@ -6,7 +6,8 @@ import io.anabranch.base.SqlException;
 import io.anabranch.protocol.sql.TransactionId;
 
 /**
- * Why the latest commits were refused. The answer may be lost, and the client must still learn the real cause when its gateway asks again.
+ * Why the latest commits were refused. The answer may be lost, and the client must still learn the
+ * real cause when its gateway asks again.
  */
 final class Refusals {
   private static final int MAX_KEPT = 1000;

@@ -25,12 +25,12 @@ public final class Saves {
   record Copy(long schemaVersion, int highestLockStep, long weight) {}
 
   private final Term term;
- private final EarlyReleases earlyReleases;
+  private final EarlyReleases earlyReleases;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
 
   Saves(Term term, EarlyReleases earlyReleases) {
- this.term = term;
- this.earlyReleases = earlyReleases;
+    this.term = term;
+    this.earlyReleases = earlyReleases;
   }
 
   /** Completes once every copy so far is logged or erased. */
@@ -121,7 +121,9 @@ public final class Saves {
 
   /** The next leader could not put the writers of a row back in line. */
   private boolean isSavable(ShardTransaction transaction) {
-    return transaction.isSavable() && !earlyReleases.includes(transaction) && !earlyReleases.isBehindOthers(transaction);
+    return transaction.isSavable()
+        && !earlyReleases.includes(transaction)
+        && !earlyReleases.isBehindOthers(transaction);
   }
 
   private static Copy copyOf(ShardTransaction transaction, SavedTransaction saved) {

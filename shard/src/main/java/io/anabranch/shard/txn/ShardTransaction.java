@@ -169,7 +169,9 @@ public final class ShardTransaction {
     }
   }
 
-  /** Completes once the next writers of its rows can find them as they will stay, or it has ended. */
+  /**
+   * Completes once the next writers of its rows can find them as they will stay, or it has ended.
+   */
   public CompletableFuture<Void> rowsFinal() {
     return rowsFinal;
   }
@@ -326,7 +328,9 @@ public final class ShardTransaction {
     return saw;
   }
 
-  /** Returns whether it may have updated a row whose previous writer's commit is not applied yet. */
+  /**
+   * Returns whether it may have updated a row whose previous writer's commit is not applied yet.
+   */
   public boolean isAhead() {
     return ahead;
   }

@@ -148,7 +148,7 @@ public final class TableAccess {
     return true;
   }
 
-public void lockValue(UniqueValue value) {
+  public void lockValue(UniqueValue value) {
     transactions
         .locks()
         .acquire(

@@ -1,6 +1,5 @@
 package io.anabranch.shard.txn;
 
-import java.util.function.Function;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
@@ -9,7 +8,6 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.sql.Arguments;
@@ -39,6 +37,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +52,7 @@ public final class Transactions {
   private final Term term;
   private final LockTable locks;
   private final EarlyReleases earlyReleases;
- private final Saves saves;
+  private final Saves saves;
   private final StagedLocks stagedLocks;
   private final Stager stager;
   private final UnappliedRows unapplied = new UnappliedRows();
@@ -74,7 +73,7 @@ public final class Transactions {
         new LockTable(term::later, stagedLocks, term.shard().scheduler().random().nextLong());
     this.stager = new Stager(term, locks, stagedLocks, compiler);
     this.earlyReleases = new EarlyReleases(term, locks, stranded -> doom(stranded, stranded()));
- this.saves = new Saves(term, earlyReleases);
+    this.saves = new Saves(term, earlyReleases);
     this.moveHistory = new MoveHistory(term.shard().store().appliedIndex());
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
@@ -86,7 +85,7 @@ public final class Transactions {
           ShardTransaction transaction = add(id, record.database(), false);
           transaction.logged();
           transaction.moves().inherit();
-          
+
           prepared.add(transaction);
           stagedLocks.update(transaction, record.staged());
           restore(transaction, record);
@@ -250,7 +249,7 @@ public final class Transactions {
     locks.stopWaiting(transaction);
     if (step < transaction.step()) {
       earlyReleases.undoAfter(transaction, step);
- transaction.writes().undoAfter(step);
+      transaction.writes().undoAfter(step);
       transaction.moves().undoAfter(step);
       transaction.lineage().undoneAfter(step);
       saves.undoneAfter(transaction, step);
@@ -352,7 +351,9 @@ public final class Transactions {
     return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::ended);
   }
 
-  /** Like {@link #preparedWrites}, for a statement that also finds rows that are not yet applied. */
+  /**
+   * Like {@link #preparedWrites}, for a statement that also finds rows that are not yet applied.
+   */
   public CompletableFuture<Void> preparedWritesFinal(Statement statement, Operation.Source source) {
     return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::rowsFinal);
   }
@@ -370,13 +371,14 @@ public final class Transactions {
         : null;
   }
 
-  private static Predicate<ShardTransaction> mayBeMetBy(Statement statement, Operation.Source source) {
+  private static Predicate<ShardTransaction> mayBeMetBy(
+      Statement statement, Operation.Source source) {
     return transaction ->
         transaction.database().equals(statement.database())
             && mayMeet(transaction, source, statement.arguments());
   }
 
-private static boolean mayMeet(
+  private static boolean mayMeet(
       ShardTransaction transaction, Operation.Source source, Arguments arguments) {
     StagedWrites staged = transaction.staging().writes();
     return staged != null
@@ -386,11 +388,13 @@ private static boolean mayMeet(
 
   /** Completes once the transactions that are now prepared in a database have ended. */
   public CompletableFuture<Void> preparedIn(DatabaseId database) {
-    return awaitPrepared(transaction -> transaction.database().equals(database), ShardTransaction::ended);
+    return awaitPrepared(
+        transaction -> transaction.database().equals(database), ShardTransaction::ended);
   }
 
   private CompletableFuture<Void> awaitPrepared(
-      Predicate<ShardTransaction> which, Function<ShardTransaction, CompletableFuture<Void>> event) {
+      Predicate<ShardTransaction> which,
+      Function<ShardTransaction, CompletableFuture<Void>> event) {
     if (prepared.isEmpty()) {
       return NOTHING;
     }
@@ -400,7 +404,7 @@ private static boolean mayMeet(
     return all.isDone() ? NOTHING : term.onLoop(all);
   }
 
-/** Carries the transactions of a database over a swap that has just been applied. */
+  /** Carries the transactions of a database over a swap that has just been applied. */
   public void swapped(DatabaseId database, SchemaChange change) {
     Schema schema = term.database(database).schema();
     var translation = new Translation(change);
@@ -565,7 +569,7 @@ private static boolean mayMeet(
   }
 
   private void free(ShardTransaction transaction) {
- earlyReleases.failed(transaction);
+    earlyReleases.failed(transaction);
     locks.stopWaiting(transaction);
     if (transaction.staging().writes() != null) {
       stager.discard(transaction);

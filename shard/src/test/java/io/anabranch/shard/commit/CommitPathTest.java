@@ -1,21 +1,6 @@
 package io.anabranch.shard.commit;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.Future;
-import io.anabranch.model.row.RowChange;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.anabranch.base.Bytes;
-import java.util.function.BooleanSupplier;
-import java.util.function.BiFunction;
-import io.anabranch.shard.state.Prepared;
-import io.anabranch.shard.term.PeerRequests.Verdict.State;
-import io.anabranch.protocol.sql.CommitRequests.Vote;
-import io.anabranch.protocol.sql.CommitRequests.Turn;
-import io.anabranch.protocol.sql.CommitRequests.Conclude;
-import io.anabranch.protocol.sql.CommitRequests.Commit;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +9,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -31,12 +17,18 @@ import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.protocol.sql.CommitRequests.Conclude;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.CommitRequests.Vote;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.PeerRequests.Verdict;
+import io.anabranch.shard.term.PeerRequests.Verdict.State;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.OpenTransactions;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -45,27 +37,29 @@ import io.anabranch.store.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Takes commits through the committer and a participant one log entry at a time.
- * The test plays the log and the other shard, so it can stop between any two steps.
+ * Takes commits through the committer and a participant one log entry at a time. The test plays the
+ * log and the other shard, so it can stop between any two steps.
  */
 @Timeout(60)
 class CommitPathTest {
   private static final TransactionId ID = id(1);
   private static final Step COMMIT_STEP = new Step(ID, 0, 2, 1);
   private static final int OTHER = 1;
-  
+
   private final SqlException refusal = new SqlException(SqlState.DISK_FULL, "no room");
 
   @TempDir Path folder;
@@ -78,10 +72,10 @@ class CommitPathTest {
   private final AtomicInteger askedThere = new AtomicInteger();
   private Supplier<CompletableFuture<Void>> gate = () -> null;
 
-private FakeShard shard;
+  private FakeShard shard;
   private Term term;
   private Transactions transactions;
-  
+
   private Outcomes outcomes;
   private Decisions decisions;
   private Participation participation;
@@ -92,9 +86,13 @@ private FakeShard shard;
     var there = new NodeId("there");
     Transport other = network.join(there, NodeKind.PRODUCTION_SHARD);
     other.serve(OTHER, PeerRequests.Inquire.class, NodeKind.ANY, (_, _) -> answer(verdictThere));
-    other.serve(OTHER, PeerRequests.ListPrepared.class, NodeKind.ANY, (_, _) -> answer(new PeerRequests.PreparedIds(preparedThere)));
+    other.serve(
+        OTHER,
+        PeerRequests.ListPrepared.class,
+        NodeKind.ANY,
+        (_, _) -> answer(new PeerRequests.PreparedIds(preparedThere)));
 
-var router =
+    var router =
         new Router(
             network.join(here, NodeKind.PRODUCTION_SHARD),
             scheduler,
@@ -134,7 +132,8 @@ var router =
 
   @Test
   void aRefusedCommitLogsNothingAndLeavesNoRowForTheNextWriter() {
-    gate = () -> {
+    gate =
+        () -> {
           throw refusal;
         };
 
@@ -152,7 +151,8 @@ var router =
     CompletableFuture<Vote> answer = commit(List.of());
     assertThat(rowIsFree()).isFalse();
 
-    gate = () -> {
+    gate =
+        () -> {
           throw refusal;
         };
     run(() -> open.complete(null));
@@ -189,7 +189,9 @@ var router =
     run(() -> term.stamps().raiseTo(8));
     run(shard.raft()::applyAll);
 
-    assertThat(commit(List.of(OTHER)).join()).extracting(Vote::state, Vote::stamp).containsExactly(Vote.State.PREPARED, 5L);
+    assertThat(commit(List.of(OTHER)).join())
+        .extracting(Vote::state, Vote::stamp)
+        .containsExactly(Vote.State.PREPARED, 5L);
     assertThat(verdict()).isEqualTo(State.PREPARED);
     assertThat(pending()).isEmpty();
   }
@@ -282,7 +284,8 @@ var router =
   void aRowPassesOnOnceItsConclusionIsProposed() {
     prepare();
     assertThat(rowIsFree()).isFalse();
-    CompletableFuture<Position> concluded = get(() -> participation.conclude(new Conclude(ID, true, 0, 0)));
+    CompletableFuture<Position> concluded =
+        get(() -> participation.conclude(new Conclude(ID, true, 0, 0)));
 
     assertThat(rowIsFree()).isTrue();
     assertThat(get(() -> OpenTransactions.isPassedOn(transactions, "key"))).isTrue();
@@ -314,7 +317,8 @@ var router =
     var noSwitch =
         new CommitGate() {
           @Override
-          public CompletableFuture<Void> obstacle(ShardTransaction transaction, List<RowChange> changes) {
+          public CompletableFuture<Void> obstacle(
+              ShardTransaction transaction, List<RowChange> changes) {
             return gate.get();
           }
 
@@ -329,7 +333,7 @@ var router =
     decisions = new Decisions(term);
   }
 
-private void changeLeader(boolean proposalsSurvive) {
+  private void changeLeader(boolean proposalsSurvive) {
     run(() -> {
       term.end();
       transactions.close();
@@ -340,7 +344,8 @@ private void changeLeader(boolean proposalsSurvive) {
 
   private CompletableFuture<Vote> commit(List<Integer> others) {
     Turn turn = others.isEmpty() ? Turn.LAST : Turn.TOGETHER;
-    return get(() -> participation.vote(new Commit(COMMIT_STEP, others, turn, new Seen(0, 0, 0), true)));
+    return get(
+        () -> participation.vote(new Commit(COMMIT_STEP, others, turn, new Seen(0, 0, 0), true)));
   }
 
   private void prepare() {
@@ -357,7 +362,7 @@ private void changeLeader(boolean proposalsSurvive) {
     return completedFuture(answer);
   }
 
-private boolean rowIsFree() {
+  private boolean rowIsFree() {
     return get(() -> {
       ShardTransaction rival = transactions.begin(id(2), DatabaseId.PRODUCTION, false);
       boolean free = transactions.locks().tryAcquire(rival, OpenTransactions.lockOf("key"), 1);
@@ -385,7 +390,7 @@ private boolean rowIsFree() {
     }
   }
 
-private <T> T get(Supplier<T> task) {
+  private <T> T get(Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, loop).join();
   }
 

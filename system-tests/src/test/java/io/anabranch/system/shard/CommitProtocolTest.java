@@ -1,8 +1,5 @@
 package io.anabranch.system.shard;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.anabranch.protocol.ShardRequests.ReadPosition;
-import io.anabranch.protocol.sql.CommitRequests.Commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -13,10 +10,12 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.ReadPosition;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 /** Locks and commits while messages are lost and leaders change at chosen steps. */
 class CommitProtocolTest extends ShardsTest {
   private static final NodeId SILENT = new NodeId("silent");
+
   @AfterEach
   void stopListening() {
     Failpoints.listen(null);
@@ -90,7 +91,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aRefusalIsRepeatedWithItsCause() {
     Router peer = shards.router(new NodeId("peer"), NodeKind.PRODUCTION_GATEWAY);
- var refusals = new ArrayList<Throwable>();
+    var refusals = new ArrayList<Throwable>();
     Transaction transaction =
         watching(
                 Commit.class,
@@ -249,7 +250,8 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aCommitThatLosesEveryLeaderAfterItsLastVoteIsWhole() {
     int expected = 10;
-    for (String step : List.of("commit.prepared", "commit.voted", "commit.concluding", "commit.concluded")) {
+    for (String step :
+        List.of("commit.prepared", "commit.voted", "commit.concluding", "commit.concluded")) {
       List<NodeId> leaders = loseLeadersAt(step, step.equals("commit.prepared") ? 2 : 1);
       incrementBoth(session).commit();
 
@@ -284,7 +286,8 @@ class CommitProtocolTest extends ShardsTest {
 
     assertThat(silent.lastCommit())
         .hasSize(2)
-        .allSatisfy((shard, position) -> assertThat(position).isLessThan(marks.get().get(shard).position()));
+        .allSatisfy((shard, position) ->
+            assertThat(position).isLessThan(marks.get().get(shard).position()));
   }
 
   @Test
@@ -297,9 +300,9 @@ class CommitProtocolTest extends ShardsTest {
     assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
   }
 
-@Test
+  @Test
   void aShardThatIsGoneBeforeTheCommitLeavesNoRowLockedOnTheOther() {
-    
+
     List<Transaction> transactions = List.of(shards.session().begin(), shards.session().begin());
     for (int i = 0; i < transactions.size(); i++) {
       t.set(0, i + 1, "v", "0").count(transactions.get(i));
@@ -342,12 +345,13 @@ class CommitProtocolTest extends ShardsTest {
   void shardsFindAnOutcomeRoundACutLinkBetweenTheirLeaders() {
     Set<NodeId> leaders = Set.of(shards.leader(0), shards.leader(1));
     acknowledgeAndFallSilent();
-    shards.lose((from, to) -> from.equals(SILENT) || (leaders.contains(from) && leaders.contains(to)));
+    shards.lose(
+        (from, to) -> from.equals(SILENT) || (leaders.contains(from) && leaders.contains(to)));
 
     assertBothAreFreeAndHold(11, "afterwards");
   }
 
-@Test
+  @Test
   void aDeadlockAcrossShardsFailsExactlyOne() {
     Transaction first = shards.session().begin();
     Transaction second = shards.session().begin();
@@ -606,7 +610,9 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   private List<Long> positions() {
-    return shards.all(new ReadPosition(Shards.DATABASE)).stream().map(position -> position.value()).toList();
+    return shards.all(new ReadPosition(Shards.DATABASE)).stream()
+        .map(position -> position.value())
+        .toList();
   }
 
   /** Returns a session whose requests of one type are shown to a watcher as they are sent. */

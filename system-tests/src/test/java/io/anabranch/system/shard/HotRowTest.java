@@ -1,14 +1,11 @@
 package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.anabranch.base.Failpoints;
-import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
-import io.anabranch.protocol.client.Session;
 import io.anabranch.protocol.client.Transaction;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -76,10 +73,11 @@ class HotRowTest extends ShardsTest {
   @Test
   void aCleanChangeOfLeaderLosesNeitherWriter() {
     updateBehindFirst("v + 1", "v * 2");
-    var handover = shards.spawn(() -> {
-      shards.changeLeader(0);
-      return true;
-    });
+    var handover =
+        shards.spawn(() -> {
+          shards.changeLeader(0);
+          return true;
+        });
     goOn.complete(null);
     handover.join();
 
@@ -103,10 +101,11 @@ class HotRowTest extends ShardsTest {
     second = shards.session().begin();
     var update = shards.spawn(() -> t.blindSet(0, 1, secondValue).count(second));
     untilWaiting(0, 1);
-    firstCommit = shards.spawn(() -> {
-      first.commit();
-      return first;
-    });
+    firstCommit =
+        shards.spawn(() -> {
+          first.commit();
+          return first;
+        });
     assertThat(update.join()).isOne();
   }
 }

@@ -1,7 +1,5 @@
 package io.anabranch.system.shard;
 
-import java.util.function.BiPredicate;
-import io.anabranch.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.Files;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.Result;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -408,5 +408,4 @@ class SwitchProtocolTest extends ShardsTest {
     transaction.commit();
     return shards.spawn(own::lastCommit);
   }
-
 }

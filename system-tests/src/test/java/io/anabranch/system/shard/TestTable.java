@@ -94,7 +94,8 @@ final class TestTable {
   /** Returns an update of v that gives no rows back. */
   Statement blindSet(int shard, long id, String value) {
     Column target = table.column("v");
-    var assignment = new Operation.Assignment(target.id(), binder.assign(Parser.parseTerm(value), target));
+    var assignment =
+        new Operation.Assignment(target.id(), binder.assign(Parser.parseTerm(value), target));
     return onRow(new Operation.Update(source(), List.of(assignment), List.of()), shard, id);
   }
 
