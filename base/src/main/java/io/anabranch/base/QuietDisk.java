@@ -1,5 +1,6 @@
 package io.anabranch.base;
 
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.Semaphore;
@@ -23,6 +24,28 @@ public final class QuietDisk {
       file.force(false);
     } finally {
       TURNS.release();
+    }
+  }
+
+  /** Writes a piece to a file that is open past the cache, once it is this caller's turn. */
+  public static void writeDirect(FileChannel file, ByteBuffer piece, long offset) throws IOException {
+    TURNS.acquireUninterruptibly();
+    try {
+      write(file, piece, offset);
+    } finally {
+      TURNS.release();
+    }
+  }
+
+  /** Writes a piece through the cache, and syncs it. */
+  public static void writeSynced(FileChannel file, ByteBuffer piece, long offset) throws IOException {
+    write(file, piece, offset);
+    sync(file);
+  }
+
+  private static void write(FileChannel file, ByteBuffer piece, long offset) throws IOException {
+    while (piece.hasRemaining()) {
+      offset += file.write(piece, offset);
     }
   }
 }

@@ -126,6 +126,11 @@ public final class Budget {
     return cost.bytesPerSecond(shares.granted(priority));
   }
 
+  /** Returns whether work of a priority should put off all that it can, for work above it. */
+  public boolean isDeferred(Priority priority) {
+    return shares.isDeferred(priority);
+  }
+
   /**
    * Hears how long some of production's writes took, on a shard that has a replica here.
    *

@@ -29,17 +29,39 @@ final class Shares {
   /** Work is paid for after it is done, so this much of the past counts in its favour. */
   private static final long CREDIT_NANOS = Duration.ofMillis(4).toNanos();
 
+  /**
+   * Lower priorities put off even their floors for this many steps of work above them, in which most
+   * copies and builds end. Their floors took a fifth of what a build had on two processors.
+   */
+  private static final int STEPS_OF_DEFERRAL = 1200;
+
+  /** Meanwhile they get this, so that a copy is not taken for dead. */
+  private static final double WHILE_DEFERRED = 0.02;
+
   private static final double UNBOUNDED = 1024;
 
   private static final class Share {
     final AtomicLong paidAt = new AtomicLong();
     final AtomicLong spentNanos = new AtomicLong();
     volatile double granted;
+    volatile boolean deferred;
     double used;
+    int stepsOfClaimLeft;
+    int stepsClaimed;
+
+    void endStep(long stepNanos) {
+      used = (double) spentNanos.getAndSet(0) / stepNanos;
+      stepsOfClaimLeft =
+          used > floor(Priority.BEHIND) / 2 ? STEPS_CLAIM_LASTS : Math.max(0, stepsOfClaimLeft - 1);
+      stepsClaimed = stepsOfClaimLeft == 0 ? 0 : Math.min(stepsClaimed + 1, STEPS_OF_DEFERRAL);
+    }
+
+    boolean defersOthers() {
+      return stepsClaimed > 0 && stepsClaimed < STEPS_OF_DEFERRAL;
+    }
   }
 
   private final Map<Priority, Share> shares = new EnumMap<>(Priority.class);
-  private int stepsOfClaimLeft;
 
   Shares(double allowance, long now) {
     for (Priority priority : Priority.values()) {
@@ -74,6 +96,10 @@ final class Shares {
     return of(priority).granted;
   }
 
+  boolean isDeferred(Priority priority) {
+    return of(priority).deferred;
+  }
+
   /** Returns what a priority gets in any case, since the harm may be someone else's doing. */
   static double floor(Priority priority) {
     return switch (priority) {
@@ -86,27 +112,26 @@ final class Shares {
   double measure(long stepNanos) {
     double used = 0;
     for (Share share : shares.values()) {
-      share.used = (double) share.spentNanos.getAndSet(0) / stepNanos;
+      share.endStep(stepNanos);
       used += share.used;
     }
-    stepsOfClaimLeft =
-        of(Priority.AWAITED).used > floor(Priority.BEHIND)
-            ? STEPS_CLAIM_LASTS
-            : Math.max(0, stepsOfClaimLeft - 1);
     return used;
   }
 
   /** With {@code flatOut}, work that somebody will wait for is bounded only by work above it. */
   void divide(double allowance, boolean flatOut) {
     double claimed = 0;
+    boolean deferred = false;
     for (Priority priority : Priority.values()) {
       Share share = of(priority);
       share.granted =
           flatOut && claimed == 0 && priority != Priority.HOUSEKEEPING
               ? UNBOUNDED
-              : Math.max(floor(priority), allowance - claimed);
+              : Math.max(deferred ? WHILE_DEFERRED : floor(priority), allowance - claimed);
+      share.deferred = deferred;
+      deferred |= share.defersOthers();
       claimed += HEADROOM * share.used;
-      if (flatOut && stepsOfClaimLeft > 0) {
+      if (flatOut && of(Priority.AWAITED).stepsOfClaimLeft > 0) {
         claimed = Math.max(claimed, LEAST_AWAITED_CLAIM);
       }
     }

@@ -1,5 +1,11 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Caching;
+import java.util.List;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.TableFile;
+import io.anabranch.store.sst.MergeScan;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
@@ -16,7 +22,7 @@ import java.util.function.ToLongFunction;
  *
  * @param markBytes how finely a merge can be split
  */
-record BuildFolder(Path folder, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
+record BuildFolder(Path folder, Caching caching, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 
@@ -27,9 +33,19 @@ record BuildFolder(Path folder, int sortBytes, long markBytes, ToLongFunction<Pa
   static BuildFolder of(Path folder, Workers workers) {
     return new BuildFolder(
         folder,
+ Caching.CACHED,
         workers.sortBytes(),
         workers.leastRangeBytes() / MARKS_PER_RANGE,
         workers.freeBytes());
+  }
+
+  BuildFolder with(Caching other) {
+    return new BuildFolder(folder, other, sortBytes, markBytes, freeBytes);
+  }
+
+  /** Reads tables that lie, or are linked, in this folder. */
+  MergeScan scan(List<TableFile> files, Space space, KeyRange range, long sequence) {
+    return new MergeScan(folder, caching, files, space, range, sequence);
   }
 
   Path file(String name) {

@@ -139,7 +139,7 @@ final class BulkLoad {
   private Product scan(String name, KeyRange range, Meter.Part part) {
     Space source = build.input().live();
     List<TableFile> links = link(name, source, range);
-    MergeScan live = new MergeScan(buildFolder.folder(), links, source, range, MergeScan.LATEST);
+    MergeScan live = buildFolder.scan(links, source, range, MergeScan.LATEST);
     // The view comes after the links, so it has an image for every write that the files have.
     try (View view = runner.view();
         Task task = new Task(buildFolder, name, build.members().size(), runner.pacer());

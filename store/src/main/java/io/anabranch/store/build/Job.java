@@ -1,5 +1,8 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Caching;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.View;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
@@ -94,7 +97,8 @@ final class Job {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
     boolean small = isSmall(start, runner.workers());
-    Build build = start.loaded() ? start : small ? copy() : bulkLoad();
+    BuildFolder folder = small ? buildFolder : buildFolder.with(runner.workers().chore(this::caching));
+    Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
@@ -107,7 +111,7 @@ final class Job {
       verifying.run();
       return true;
     });
-    Verifier verifier = new Verifier(rocks, build, buildFolder, runner);
+    Verifier verifier = new Verifier(rocks, build, folder, runner);
     if (small) {
       verifier.verifyInPlace();
     } else {
@@ -125,6 +129,12 @@ final class Job {
     return build;
   }
 
+  private Caching caching() {
+    try (View _ = runner.view()) {
+      return Caching.of(rocks.size(start.input().live(), KeyRange.ALL));
+    }
+  }
+
   private static long millis(long from, long to) {
     return Duration.ofNanos(to - from).toMillis();
   }
@@ -135,11 +145,11 @@ final class Job {
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 
-  private Build bulkLoad() {
+  private Build bulkLoad(BuildFolder folder) {
     // The source is read from its files. And finished ranges are of use after a crash only if the
     // build that they belong to survives it.
     runner.workers().runChore(rocks.families()::flush);
-    BulkLoad load = new BulkLoad(rocks, start, buildFolder, runner, meter);
+    BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
     Product product = load.write();
     long family = runner.workers().chore(rocks.families()::create);
     try {

@@ -105,9 +105,7 @@ final class Merger {
   }
 
   private MergeScan scan(List<SortedFile> files, KeyRange range) {
-    return new MergeScan(
-        buildFolder.folder(),
-        files.stream().map(SortedFile::table).toList(),
+    return buildFolder.scan(files.stream().map(SortedFile::table).toList(),
         files.getFirst().space(),
         range,
         MergeScan.LATEST);

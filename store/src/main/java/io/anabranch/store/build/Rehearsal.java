@@ -204,7 +204,7 @@ public final class Rehearsal implements AutoCloseable {
     Build build = change();
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
     MergeScan live =
-        new MergeScan(buildFolder.folder(), source, INPUT.live(), range, MergeScan.LATEST);
+        buildFolder.scan(source, INPUT.live(), range, MergeScan.LATEST);
     try (View view = runner.view();
         Task task = new Task(buildFolder, "built", build.members().size(), runner.pacer());
         MergeScan scan = INPUT.over(live, view, range)) {
@@ -221,7 +221,7 @@ public final class Rehearsal implements AutoCloseable {
 
   private Tally read(List<TableFile> files, Space space, KeyRange range, long sequence) {
     return Verifier.tally(
-        new MergeScan(buildFolder.folder(), files, space, range, sequence), runner.pacer());
+        buildFolder.scan(files, space, range, sequence), runner.pacer());
   }
 
   private Bytes group(long number) {

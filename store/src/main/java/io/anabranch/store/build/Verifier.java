@@ -135,9 +135,7 @@ final class Verifier {
             Tally.class,
             () ->
                 tally(
-                    new MergeScan(
-                        buildFolder.folder(),
-                        moment.links(),
+                    buildFolder.scan(moment.links(),
                         piece.space(),
                         piece.range(),
                         moment.sequence()),

@@ -56,7 +56,8 @@ public final class Throttle {
     if (closed) {
       return false;
     }
-    stepRewrites(budget, databases.stream().mapToLong(Rocks::backlogBytes).sum());
+    boolean deferred = budget.isDeferred(Priority.HOUSEKEEPING);
+    stepRewrites(budget, deferred ? 0 : databases.stream().mapToLong(Rocks::backlogBytes).sum());
     stepDeletions(budget, databases);
     return true;
   }

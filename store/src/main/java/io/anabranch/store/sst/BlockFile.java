@@ -1,5 +1,7 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Caching;
+import java.nio.file.StandardOpenOption;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
@@ -17,7 +19,11 @@ final class BlockFile implements AutoCloseable {
   /** A sync of the Raft log waits behind the reads that the disk already has, so they are small. */
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
+  /** The system reads nothing ahead of a direct read. */
+  private static final int DIRECT_READ_AHEAD_BYTES = 256 << 10;
+
   private final Path path;
+  private final boolean direct;
   private final FileChannel channel;
   private final Encoder stored = new Encoder();
   private final Decoder in = new Decoder();
@@ -33,9 +39,11 @@ final class BlockFile implements AutoCloseable {
       Format.@Nullable Handle filter,
       Format.@Nullable Handle deletedRanges) {}
 
-  BlockFile(Path path) {
+  BlockFile(Path path, Caching caching) {
     this.path = path;
-    channel = Failures.call(() -> FileChannel.open(path));
+    Optional<FileChannel> uncached = caching.openDirect(path, StandardOpenOption.READ);
+    direct = uncached.isPresent();
+    channel = uncached.orElseGet(() -> Failures.call(() -> FileChannel.open(path)));
   }
 
   /** Reads the footer, which also says how the blocks are checked. */
@@ -119,19 +127,29 @@ final class BlockFile implements AutoCloseable {
     long storedTo = storedFrom + stored.length();
     if (offset < storedFrom || offset + length > storedTo) {
       boolean follows = offset >= storedFrom && offset <= storedTo;
-      int wanted = follows ? Math.max(length, READ_AHEAD_BYTES) : length;
-      stored.length(0).reserve(wanted);
-      ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
-      while (buffer.position() < length) {
-        if (offset < 0
-            || Failures.call(() -> channel.read(buffer, offset + buffer.position())) < 0) {
-          throw damaged("is cut short");
-        }
-      }
-      storedFrom = offset;
-      stored.length(buffer.position());
+      int ahead = direct ? DIRECT_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
+      load(offset, length, follows ? Math.max(length, ahead) : length);
     }
     return (int) (offset - storedFrom);
+  }
+
+  private void load(long offset, int needed, int wanted) {
+    int unit = direct ? Caching.PAGE_BYTES : 1;
+    int before = Math.floorMod(offset, unit);
+    long from = offset - before;
+    int size = Math.ceilDiv(before + wanted, unit) * unit;
+    stored.length(0).reserve(size);
+    ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, size);
+    while (buffer.position() < before + needed) {
+      // A direct read stops within a page only at the file's end.
+      if (offset < 0
+          || buffer.position() % unit != 0
+          || Failures.call(() -> channel.read(buffer, from + buffer.position())) < 0) {
+        throw damaged("is cut short");
+      }
+    }
+    storedFrom = from;
+    stored.length(buffer.position());
   }
 
   StoreException damaged(String how) {

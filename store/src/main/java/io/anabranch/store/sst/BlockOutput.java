@@ -1,5 +1,7 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Caching;
+import org.jspecify.annotations.Nullable;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Tuning;
@@ -11,12 +13,11 @@ import java.util.Arrays;
 import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 
 /**
- * Appends blocks to a new table. It syncs each small piece as it goes, so that a sync of the Raft
+ * Appends blocks to a new table. It sends each small piece to the disk as it goes, so that a sync of the Raft
  * log never waits behind much.
  */
 final class BlockOutput implements AutoCloseable {
   private static final int PIECE_BYTES = 256 << 10;
-  private static final int PAGE_BYTES = 4 << 10;
 
   /** Looking for a match at every other byte takes a fifth less time, for 3% more bytes. */
   private static final int ACCELERATION = 2;
@@ -24,9 +25,10 @@ final class BlockOutput implements AutoCloseable {
   private final FileChannel channel;
   private final LZ4JNIFastResetCompressor compressor;
   private final Encoder pending = new Encoder();
+  private @Nullable FileChannel direct;
   private long written;
 
-  BlockOutput(Path file) {
+  BlockOutput(Path file, Caching caching) {
     channel =
         Failures.call(() ->
             FileChannel.open(
@@ -34,6 +36,7 @@ final class BlockOutput implements AutoCloseable {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.WRITE));
+    direct = caching.openDirect(file, StandardOpenOption.WRITE).orElse(null);
     compressor = Format.LZ4.fastResetCompressor(ACCELERATION);
   }
 
@@ -68,9 +71,17 @@ final class BlockOutput implements AutoCloseable {
     pending.fixed32(Format.checksum(Format.CRC32C_CHECKSUM, pending.array(), start, size));
     if (pending.length() >= PIECE_BYTES) {
       // A partial page would go to the disk twice.
-      write(pending.length() / PAGE_BYTES * PAGE_BYTES);
+      write(pending.length() / Caching.PAGE_BYTES * Caching.PAGE_BYTES);
     }
     return handle;
+  }
+
+  /** Sends the rest through the cache: the index and the filter, which every lookup needs. */
+  void endData() {
+    if (direct != null) {
+      Failures.run(direct::close);
+      direct = null;
+    }
   }
 
   /** Ends the file with its footer, and makes it durable. */
@@ -88,10 +99,11 @@ final class BlockOutput implements AutoCloseable {
   private void write(int count) {
     ByteBuffer piece = ByteBuffer.wrap(pending.array(), 0, count);
     Failures.run(() -> {
-      while (piece.hasRemaining()) {
-        channel.write(piece);
+      if (direct == null) {
+        QuietDisk.writeSynced(channel, piece, written);
+      } else {
+        QuietDisk.writeDirect(direct, piece, written);
       }
-      QuietDisk.sync(channel);
     });
     written += count;
     int rest = pending.length() - count;
@@ -101,6 +113,10 @@ final class BlockOutput implements AutoCloseable {
   @Override
   public void close() {
     compressor.close();
-    Failures.run(channel::close);
+    try {
+ endData();
+ } finally {
+   Failures.run(channel::close);
+}
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Caching;
 import java.nio.file.Path;
 
 /**
@@ -11,7 +12,7 @@ public final class TableCheck {
 
   /** Blocks. */
   public static void verify(Path table) {
-    try (BlockFile file = new BlockFile(table)) {
+    try (BlockFile file = new BlockFile(table, Caching.CACHED)) {
       Format.Handle filter = file.contents().filter();
       if (filter != null) {
         Encoder partition = new Encoder();

@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Space;
@@ -31,12 +32,12 @@ final class TableCursor implements AutoCloseable {
   private boolean keyTaken;
   private boolean ended;
 
-  TableCursor(Path folder, TableFile table, byte[] from, byte[] to, long mostSequence) {
+  TableCursor(Path folder, Caching caching, TableFile table, byte[] from, byte[] to, long mostSequence) {
     this.from = from;
     this.to = to;
     this.mostSequence = mostSequence;
     leastSequence = table.leastSequence();
-    file = new BlockFile(folder.resolve(table.name()));
+    file = new BlockFile(folder.resolve(table.name()), caching);
   }
 
   /** Adds the entries of the next block, or returns false if there is none. */

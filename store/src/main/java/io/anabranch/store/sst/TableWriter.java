@@ -1,5 +1,6 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Keys;
@@ -46,11 +47,11 @@ public final class TableWriter implements AutoCloseable {
   private long entryBytes;
 
   /** Starts a file. A filter pays only where keys are looked up one by one. */
-  public TableWriter(Path file, long slot, boolean filtered) {
+  public TableWriter(Path file, long slot, boolean filtered, Caching caching) {
     this.slot = slot;
     key.bytes(Keys.of(slot).array());
     filter = filtered ? new FilterWriter(slot) : null;
-    output = new BlockOutput(file);
+    output = new BlockOutput(file, caching);
   }
 
   /** Adds a chunk's entries, up to but not including the one at {@code to}. */
@@ -137,6 +138,7 @@ public final class TableWriter implements AutoCloseable {
   /** Makes the file, which must have an entry, whole and durable. */
   public void finish() {
     endBlock(0);
+    output.endData();
     NamedBlock names = new NamedBlock();
     NamedBlock properties = properties().number("rocksdb.data.size", output.offset());
     properties.number("rocksdb.tail.start.offset", output.offset());
