@@ -28,6 +28,7 @@ final class Handover {
   private int warnings;
   private boolean invited;
   private int ticksLeft;
+  private int followersAtWork;
 
   Handover(
       Replica replica, Leadership leadership, List<Pipeline> pipelines, PlacementPolicy policy) {
@@ -60,8 +61,14 @@ final class Handover {
     return !fit.isEmpty() && fit.stream().allMatch(Condition::cold);
   }
 
+  /** Returns how many fit followers had unfinished work at the last tick. */
+  int followersAtWork() {
+    return followersAtWork;
+  }
+
   void tick() {
     View view = view();
+    followersAtWork = PlacementPolicy.followersAtWork(view);
     Reason reason = policy.tick(view).orElse(null);
     pipelines.forEach(peer -> peer.outranked(policy.outranked(peer.describe(), view)));
     if (successor != null) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param caughtUp whether it votes, knows a leader, and is applying what that leader commits
  * @param waiting why it is not caught up, in words for an operator
  * @param damage what an {@linkplain RaftGroup#inspect inspection} found, until it is repaired
+ * @param majorityAtWork whether it leads, and a majority without it is sound and has unfinished work
  */
 public record RaftStatus(
     Role role,
@@ -20,7 +21,8 @@ public record RaftStatus(
     long appliedIndex,
     boolean caughtUp,
     @Nullable String waiting,
-    @Nullable String damage) {
+    @Nullable String damage,
+ boolean majorityAtWork) {
   /** A replica's part in its group. */
   public enum Role {
     /** Restarted, and not yet allowed to vote. */

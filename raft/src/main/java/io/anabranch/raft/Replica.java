@@ -98,7 +98,7 @@ final class Replica {
             applier.appliedIndex(),
             false,
             "starting",
-            null);
+            null, /* majorityAtWork= */ false);
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
     inspection = new Inspection(this, machine);
@@ -568,7 +568,8 @@ final class Replica {
             applier.appliedIndex(),
             waiting == null,
             waiting,
-            inspection.damage());
+            inspection.damage(),
+ leadership != null && leadership.handover().followersAtWork() > config.members().size() / 2);
   }
 
   private @Nullable String waiting() {

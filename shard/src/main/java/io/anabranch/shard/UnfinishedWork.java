@@ -93,10 +93,22 @@ final class UnfinishedWork {
     } else if (!replica.stalled() && replica.raft().status().caughtUp()) {
       firstStalledAt = null;
     }
-    replica.store().prioritizeBuilds(isAwaited() ? Priority.AWAITED : Priority.BEHIND);
+    replica.store().prioritizeBuilds(isAwaited() && !leavesToFollowers(pieces) ? Priority.AWAITED : Priority.BEHIND);
     if (pieces > 0 || firstStalledAt != null) {
       changed();
     }
+  }
+
+  /**
+   * A leader's machine has the least to spare, and every write feels its build. So while the
+   * followers alone can make a long build's majority, it uses only what is plainly idle. With a
+   * second build it must keep pace, or each short one would move the lead.
+   */
+  private boolean leavesToFollowers(int pieces) {
+    return pieces == 1
+        && count == 1
+        && replica.role().switchQuorum() == BuildQuorum.MAJORITY
+        && replica.raft().status().majorityAtWork();
   }
 
   /**

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class RocksStore implements Store, Ledger.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
   private static final long BYTES_WORTH_REHEARSING = 32 << 20;
+  private static final long COPY_THAT_OUTLASTS_A_REHEARSAL = 512 << 20;
   private static final long LOG_BYTES_WORTH_FREEING = 64 << 20;
   private static final Duration BETWEEN_STARTS = Duration.ofMillis(10);
   private static final Duration AFTER_FAILED_STARTS = Duration.ofSeconds(1);
@@ -97,12 +98,25 @@ final class RocksStore implements Store, Ledger.Listener {
   /** The first of a node's stores to become large has the builder rehearse. Blocks. */
   private void rehearseIfLarge() {
     rocks.ifOpen(() -> {
-      if (rocks.fileBytes() > BYTES_WORTH_REHEARSING && storage.claimRehearsal()) {
-        Rehearsal started = new Rehearsal(rehearsalFolder(), storage.tuning(), storage.workers());
-        rehearsal = started;
-        started.start();
+      if (rocks.fileBytes() > BYTES_WORTH_REHEARSING) {
+        rehearse(Priority.HOUSEKEEPING);
       }
     });
+  }
+
+  @Override
+  public void expectCopy(long bytes) {
+    if (bytes > COPY_THAT_OUTLASTS_A_REHEARSAL) {
+      rocks.ifOpen(() -> rehearse(Priority.AWAITED));
+    }
+  }
+
+  private void rehearse(Priority priority) {
+    if (storage.claimRehearsal()) {
+      var started = new Rehearsal(rehearsalFolder(), storage.tuning(), storage.workers(), priority);
+      rehearsal = started;
+      started.start();
+    }
   }
 
   private void requestSweep() {

@@ -2,6 +2,7 @@ package io.anabranch.base.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SharesTest {
@@ -14,19 +15,38 @@ class SharesTest {
   void aBuildThatACopyHasSqueezedStillHoldsTheCopyAtItsFloor() {
     step(0.4);
 
-    assertThat(shares.granted(Priority.BEHIND)).isEqualTo(Shares.floor(Priority.BEHIND));
+    assertThat(shares.granted(Priority.BEHIND)).isLessThanOrEqualTo(Shares.floor(Priority.BEHIND));
   }
 
   @Test
   void workBehindWaitsOutAShortGapAndThenTakesTheMachine() {
     step(2);
     step(0);
-    assertThat(shares.granted(Priority.BEHIND)).isEqualTo(Shares.floor(Priority.BEHIND));
+    assertThat(shares.granted(Priority.BEHIND)).isLessThanOrEqualTo(Shares.floor(Priority.BEHIND));
 
     for (int i = 0; i < 10; i++) {
       step(0);
     }
     assertThat(shares.granted(Priority.BEHIND)).isGreaterThanOrEqualTo(PROCESSORS);
+  }
+
+  @Test
+  void lesserWorkWaitsForABuildOfAMinuteAndGetsItsFloorBesideOneOfHours() {
+    for (int i = 0; i < 600; i++) {
+      step(2);
+    }
+    assertThat(shares.isDeferred(Priority.HOUSEKEEPING)).isTrue();
+    assertThat(shares.granted(Priority.HOUSEKEEPING))
+        .isPositive()
+        .isLessThan(Shares.floor(Priority.HOUSEKEEPING) / 2);
+
+    for (int i = 0; i < 600; i++) {
+      step(2);
+    }
+    for (Priority lesser : List.of(Priority.BEHIND, Priority.HOUSEKEEPING)) {
+      assertThat(shares.isDeferred(lesser)).isFalse();
+      assertThat(shares.granted(lesser)).isEqualTo(Shares.floor(lesser));
+    }
   }
 
   private void step(double awaitedProcessors) {

@@ -178,6 +178,7 @@ final class SeedCopy {
    */
   private Done flush() {
     store.flush();
+    store.expectCopy(seed.checkpoint().manifest().totalBytes());
     return Done.DONE;
   }
 

@@ -75,9 +75,9 @@ public final class Rehearsal implements AutoCloseable {
   private boolean closed;
 
   /** Prepares a rehearsal in a folder, which closing deletes. Blocks. */
-  public Rehearsal(Path folder, Tuning tuning, Workers workers) {
+  public Rehearsal(Path folder, Tuning tuning, Workers workers, Priority priority) {
     rocks = new Rocks(folder.resolve("source"), tuning, Rocks.Use.COPY);
-    runner = new TaskRunner(rocks, workers, () -> Priority.HOUSEKEEPING);
+    runner = new TaskRunner(rocks, workers, () -> priority);
     buildFolder = BuildFolder.of(folder, workers);
   }
 

@@ -86,6 +86,7 @@ final class BlockOutput implements AutoCloseable {
 
   /** Ends the file with its footer, and makes it durable. */
   void finish(Format.Handle names, Format.Handle index) {
+    endData();
     Encoder footer = new Encoder().fixed8(Format.CRC32C_CHECKSUM);
     names.write(footer);
     index.write(footer);

@@ -36,7 +36,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import io.anabranch.base.Caching;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.ChecksumType;
@@ -49,9 +53,12 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** Holds the reader and the writer of tables to RocksDB's own. */
+@ParameterizedClass
+@EnumSource(Caching.class)
 class TablesTest {
   private static final long SLOT = 40;
 
+  @Parameter Caching caching;
   @TempDir Path folder;
   private final Tuning tuning = new Tuning(4 << 20, 16 << 20, false);
   private Rocks rocks;
@@ -96,7 +103,7 @@ class TablesTest {
 
   private Path write(SortedMap<Bytes, Bytes> entries, boolean filtered) {
     Path file = folder.resolve("written.sst");
-    try (TableWriter writer = new TableWriter(file, SLOT, filtered)) {
+    try (TableWriter writer = new TableWriter(file, SLOT, filtered, caching)) {
       Chunk chunk = new Chunk();
       entries.forEach((key, value) -> chunk.add(Span.of(key), Span.of(value)));
       for (int from = 0, step = 1; from < chunk.count(); from += step++) {
@@ -197,7 +204,7 @@ class TablesTest {
       Bytes from = key(random);
       Bytes to = Collections.max(List.of(from, key(random)));
       for (KeyRange range : List.of(KeyRange.ALL, new KeyRange(from, to))) {
-        assertThat(read(new MergeScan(folder, files, space, range, view.sequence())))
+        assertThat(read(new MergeScan(folder, caching, files, space, range, view.sequence())))
             .isEqualTo(read(view.scan(space, range, SpaceScan.Order.FORWARD)));
       }
     }
@@ -222,7 +229,7 @@ class TablesTest {
     Compactions.deleteUncompacted(rocks, space.family(), 0, SLOT);
     rocks.families().flush();
     try (View view = rocks.view()) {
-      assertThat(read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+      assertThat(read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
           .isNotEmpty()
           .isEqualTo(read(view.scan(space)));
     }
@@ -235,7 +242,7 @@ class TablesTest {
     Compactions.deleteUncompacted(rocks, space.family(), SLOT, SLOT + 1);
     rocks.families().flush();
     assertThatThrownBy(
-            () -> read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+            () -> read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
         .hasMessageContaining("deletes a range");
   }
 
@@ -244,12 +251,12 @@ class TablesTest {
   void aBlockOfAnotherLayoutIsRefused(int flag) {
     Path table = folder.resolve("flagged.sst");
     Format.Handle block;
-    try (var output = new BlockOutput(table)) {
+    try (var output = new BlockOutput(table, caching)) {
       Encoder content = new Encoder().fixed32(0).fixed32(1 << flag | 1);
       block = output.add(content.array(), content.length());
       output.finish(block, block);
     }
-    try (var file = new BlockFile(table)) {
+    try (var file = new BlockFile(table, caching)) {
       assertThatThrownBy(() -> new BlockReader().load(file, block))
           .hasMessageContaining("unknown layout");
     }
@@ -267,7 +274,7 @@ class TablesTest {
         file.truncate(size);
       }
       assertThatThrownBy(
-              () -> read(new MergeScan(folder, files, space, KeyRange.ALL, MergeScan.LATEST)))
+              () -> read(new MergeScan(folder, caching, files, space, KeyRange.ALL, MergeScan.LATEST)))
           .isInstanceOfSatisfying(
               StoreException.class,
               e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
@@ -280,11 +287,11 @@ class TablesTest {
       Chunk chunk = new Chunk();
       chunk.add(Span.of(Keys.of(200)), new Span());
       chunk.add(Span.of(key), new Span());
-      try (TableWriter writer = new TableWriter(folder.resolve("apart.sst"), SLOT, false)) {
+      try (TableWriter writer = new TableWriter(folder.resolve("apart.sst"), SLOT, false, caching)) {
         writer.add(chunk, 0, 1);
         assertThatThrownBy(() -> writer.add(chunk, 1, 2)).hasMessageContaining("out of order");
       }
-      try (TableWriter writer = new TableWriter(folder.resolve("together.sst"), SLOT, false)) {
+      try (TableWriter writer = new TableWriter(folder.resolve("together.sst"), SLOT, false, caching)) {
         assertThatThrownBy(() -> writer.add(chunk, 0, 2)).hasMessageContaining("out of order");
       }
     }
@@ -311,7 +318,7 @@ class TablesTest {
     }
     rocks.families().ingest(space.family(), List.of(folder.resolve("older.sst")));
 
-    assertThat(read(new MergeScan(folder, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+    assertThat(read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
         .isEqualTo(List.copyOf(entries.entrySet()));
   }
 }
