@@ -1,7 +1,7 @@
 package io.anabranch.base;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.Semaphore;
 
@@ -27,25 +27,13 @@ public final class QuietDisk {
     }
   }
 
-  /** Writes a piece to a file that is open past the cache, once it is this caller's turn. */
-  public static void writeDirect(FileChannel file, ByteBuffer piece, long offset) throws IOException {
+  /** Sends a piece straight to the disk, once it is this caller's turn. */
+  public static void write(DirectFile file, ByteBuffer piece, long offset) throws IOException {
     TURNS.acquireUninterruptibly();
     try {
-      write(file, piece, offset);
+      file.write(piece, offset);
     } finally {
       TURNS.release();
-    }
-  }
-
-  /** Writes a piece through the cache, and syncs it. */
-  public static void writeSynced(FileChannel file, ByteBuffer piece, long offset) throws IOException {
-    write(file, piece, offset);
-    sync(file);
-  }
-
-  private static void write(FileChannel file, ByteBuffer piece, long offset) throws IOException {
-    while (piece.hasRemaining()) {
-      offset += file.write(piece, offset);
     }
   }
 }

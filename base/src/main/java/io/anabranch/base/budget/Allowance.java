@@ -37,7 +37,7 @@ final class Allowance {
   /** It rises only while work takes this much of it, or the next work would start with a flood. */
   private static final double TAKEN = 0.7;
 
-  /** An allowance that is not taken goes back to the first one in some seconds. */
+  /** An allowance that is not taken goes back to where new work starts in some seconds. */
   private static final double RETURN = 0.02;
 
   /** Reports of slow writes come from other nodes up to half a second after their cause. */
@@ -90,10 +90,15 @@ final class Allowance {
     if (change < 0 || seen.used() >= TAKEN * processors) {
       processors *= Math.exp(change);
     } else {
-      processors += RETURN * (Math.max(first, seen.used()) - processors);
+      processors += RETURN * (Math.max(start(seen.idleShare()), seen.used()) - processors);
     }
     least = seen.awaited() ? leastAwaited : Shares.floor(Priority.BEHIND);
     processors = Math.clamp(processors, least, most);
+  }
+
+  /** New work also has its code compiled, and makes each write dearer, so it gets half the room. */
+  private double start(double idleShare) {
+    return Math.min(first, most * (idleShare - AWAITED_RESERVE) / 2);
   }
 
   private double change(Step seen) {

@@ -75,6 +75,7 @@ public final class Budget {
   private double writesPerSecond;
   private double idleShare = 1;
   private int writesImputed;
+  private long stepsWithoutWork;
 
   private Budget(Scheduler scheduler, int processors, DoubleSupplier idleProcessors) {
     this.scheduler = scheduler;
@@ -209,7 +210,7 @@ public final class Budget {
     steppedAt = now;
     double used = shares.measure(length);
     boolean guarding = hasWrites(now);
-    if (guarding && used > 0) {
+    if (guarding && (used > 0 || ++stepsWithoutWork % STEPS_A_SECOND == 0)) {
       idleShare += WEIGHT_OF_AN_IDLE_SHARE * (idleProcessors.getAsDouble() - idleShare);
     }
     // A wait on this machine is slow if it alone would use up what a write may lose.

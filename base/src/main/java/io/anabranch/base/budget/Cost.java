@@ -12,7 +12,10 @@ public enum Cost {
   /** Reading stored bytes to check them. */
   CHECK(512 << 20),
 
-  /** A flush or a compaction, by the bytes that it writes. */
+  /** A flush that somebody waits for, by the bytes that it writes. It reads many more. */
+  FLUSH(16 << 20),
+
+  /** Other flushes, and compactions, by the bytes that they write. */
   REWRITE(32 << 20),
 
   /** Freeing a file's blocks, which goes through the journal and often on to the device. */

@@ -47,17 +47,17 @@ final class Shares {
     volatile boolean deferred;
     double used;
     int stepsOfClaimLeft;
-    int stepsClaimed;
+    int stepsBelowWork;
 
     void endStep(long stepNanos) {
       used = (double) spentNanos.getAndSet(0) / stepNanos;
       stepsOfClaimLeft =
           used > floor(Priority.BEHIND) / 2 ? STEPS_CLAIM_LASTS : Math.max(0, stepsOfClaimLeft - 1);
-      stepsClaimed = stepsOfClaimLeft == 0 ? 0 : Math.min(stepsClaimed + 1, STEPS_OF_DEFERRAL);
     }
 
-    boolean defersOthers() {
-      return stepsClaimed > 0 && stepsClaimed < STEPS_OF_DEFERRAL;
+    void noteWorkAbove(boolean any) {
+      stepsBelowWork = any ? Math.min(stepsBelowWork + 1, STEPS_OF_DEFERRAL) : 0;
+      deferred = any && stepsBelowWork < STEPS_OF_DEFERRAL;
     }
   }
 
@@ -121,15 +121,15 @@ final class Shares {
   /** With {@code flatOut}, work that somebody will wait for is bounded only by work above it. */
   void divide(double allowance, boolean flatOut) {
     double claimed = 0;
-    boolean deferred = false;
+    boolean workAbove = false;
     for (Priority priority : Priority.values()) {
       Share share = of(priority);
+      share.noteWorkAbove(workAbove);
+      workAbove |= share.stepsOfClaimLeft > 0;
       share.granted =
           flatOut && claimed == 0 && priority != Priority.HOUSEKEEPING
               ? UNBOUNDED
-              : Math.max(deferred ? WHILE_DEFERRED : floor(priority), allowance - claimed);
-      share.deferred = deferred;
-      deferred |= share.defersOthers();
+              : Math.max(share.deferred ? WHILE_DEFERRED : floor(priority), allowance - claimed);
       claimed += HEADROOM * share.used;
       if (flatOut && of(Priority.AWAITED).stepsOfClaimLeft > 0) {
         claimed = Math.max(claimed, LEAST_AWAITED_CLAIM);

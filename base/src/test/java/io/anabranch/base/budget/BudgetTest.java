@@ -86,6 +86,8 @@ class BudgetTest {
     var housekeeping = new Work(budget, HOUSEKEEPING, 1);
     run(1);
     assertThat(awaited.processorsOver(2)).isCloseTo(8, within(0.01));
+    assertThat(behind.processorsOver(2)).isCloseTo(0.02, within(0.01));
+    run(120);
     assertThat(behind.processorsOver(2)).isCloseTo(0.1, within(0.01));
     assertThat(housekeeping.processorsOver(2)).isCloseTo(0.1, within(0.01));
     awaited.stopped = true;

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
 public record Cluster(
     ApiClient api, Progress progress, List<String> gateways, Optional<Path> authority) {
   private static final Duration BUILD_POLL = Duration.ofMillis(50);
+  private static final Set<MergeStatus.State> UNDER_WAY =
+      Set.of(MergeStatus.State.BUILDING, MergeStatus.State.VERIFYING, MergeStatus.State.READY, MergeStatus.State.SWAPPING);
 
   /** A cluster on this machine, which needs no TLS. */
   public Cluster(ApiClient api, Progress progress) {
@@ -107,7 +110,20 @@ public record Cluster(
   }
 
   public MergeStatus swap(String branch) {
-    api.swapMerge(branch);
+    swapProduction(branch);
+    return awaitMerged(branch);
+  }
+
+  /** Returns once production has swapped, or the merge has stopped. The branch follows later. */
+  void swapProduction(String branch) {
+    long id = api.swapMerge(branch).id();
+    while (api.merges().merges().stream()
+        .anyMatch(merge -> merge.id() == id && UNDER_WAY.contains(merge.state()))) {
+      Uninterruptibles.sleepUninterruptibly(BUILD_POLL);
+    }
+  }
+
+  MergeStatus awaitMerged(String branch) {
     return awaitMerge(branch, MergeStatus.State.MERGED);
   }
 

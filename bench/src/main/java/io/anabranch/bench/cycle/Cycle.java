@@ -108,7 +108,7 @@ public final class Cycle implements AutoCloseable {
       timeline.run("merge", Role.CYCLE, dataset.rows(), () -> cluster.buildMerge(branch));
       OpenTransaction open = new OpenTransaction(cluster.production());
       long swappedMillis =
-          timeline.run("swap", Role.CYCLE, 0, () -> cluster.swap(branch)).endMillis();
+          timeline.run("swap", Role.CYCLE, 0, () -> cluster.swapProduction(branch)).endMillis();
       AtomicReference<Checker.Result> committed = new AtomicReference<>();
       timeline.run(
           "after",
@@ -123,10 +123,11 @@ public final class Cycle implements AutoCloseable {
           "settle",
           Role.OTHER,
           0,
-          () ->
+          () -> {
+              cluster.awaitMerged(branch);
               watch
                   .awaitSettled(swappedMillis, LONGEST_SETTLING)
-                  .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3)));
+                  .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3));});
       MergeStatus merge = cluster.api().mergeStatus(branch);
       return new Result(
           reversed,

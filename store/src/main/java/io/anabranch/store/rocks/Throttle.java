@@ -69,7 +69,7 @@ public final class Throttle {
     bytesThrough += bytes;
     long hurried = hurriedInStep ? bytes : 0;
     hurriedInStep = awaitedFlushes > 0;
-    hurriedPerSecond = Math.max(least, budget.meter(Priority.AWAITED, Cost.REWRITE, hurried));
+    hurriedPerSecond = Math.max(least, budget.meter(Priority.AWAITED, Cost.FLUSH, hurried));
     gentlePerSecond =
         Math.max(least, budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, bytes - hurried));
     setRate();

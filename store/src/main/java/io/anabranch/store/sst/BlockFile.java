@@ -1,6 +1,8 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.base.Caching;
+import io.anabranch.base.DirectFile;
+import java.io.IOException;
 import java.nio.file.StandardOpenOption;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
@@ -23,7 +25,7 @@ final class BlockFile implements AutoCloseable {
   private static final int DIRECT_READ_AHEAD_BYTES = 256 << 10;
 
   private final Path path;
-  private final boolean direct;
+  private final @Nullable DirectFile direct;
   private final FileChannel channel;
   private final Encoder stored = new Encoder();
   private final Decoder in = new Decoder();
@@ -41,9 +43,8 @@ final class BlockFile implements AutoCloseable {
 
   BlockFile(Path path, Caching caching) {
     this.path = path;
-    Optional<FileChannel> uncached = caching.openDirect(path, StandardOpenOption.READ);
-    direct = uncached.isPresent();
-    channel = uncached.orElseGet(() -> Failures.call(() -> FileChannel.open(path)));
+    channel = Failures.call(() -> FileChannel.open(path));
+ direct = DirectFile.open(path, StandardOpenOption.READ, caching);
   }
 
   /** Reads the footer, which also says how the blocks are checked. */
@@ -127,29 +128,24 @@ final class BlockFile implements AutoCloseable {
     long storedTo = storedFrom + stored.length();
     if (offset < storedFrom || offset + length > storedTo) {
       boolean follows = offset >= storedFrom && offset <= storedTo;
-      int ahead = direct ? DIRECT_READ_AHEAD_BYTES : READ_AHEAD_BYTES;
-      load(offset, length, follows ? Math.max(length, ahead) : length);
+      int ahead = direct == null ? READ_AHEAD_BYTES : DIRECT_READ_AHEAD_BYTES;
+int wanted = follows ? Math.max(length, ahead) : length;
+      stored.length(0).reserve(wanted);
+      ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
+      while (buffer.position() < length) {
+        if (offset < 0
+            || Failures.call(() -> read(buffer, offset + buffer.position())) < 0) {
+          throw damaged("is cut short");
+        }
+      }
+      storedFrom = offset;
+      stored.length(buffer.position());
     }
     return (int) (offset - storedFrom);
   }
 
-  private void load(long offset, int needed, int wanted) {
-    int unit = direct ? Caching.PAGE_BYTES : 1;
-    int before = Math.floorMod(offset, unit);
-    long from = offset - before;
-    int size = Math.ceilDiv(before + wanted, unit) * unit;
-    stored.length(0).reserve(size);
-    ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, size);
-    while (buffer.position() < before + needed) {
-      // A direct read stops within a page only at the file's end.
-      if (offset < 0
-          || buffer.position() % unit != 0
-          || Failures.call(() -> channel.read(buffer, from + buffer.position())) < 0) {
-        throw damaged("is cut short");
-      }
-    }
-    storedFrom = from;
-    stored.length(buffer.position());
+  private int read(ByteBuffer into, long offset) throws IOException {
+    return direct == null ? channel.read(into, offset) : direct.read(into, offset);
   }
 
   StoreException damaged(String how) {
@@ -158,6 +154,10 @@ final class BlockFile implements AutoCloseable {
 
   @Override
   public void close() {
-    Failures.run(channel::close);
+    Failures.run(() -> {
+try (direct) {
+ channel.close();
+}
+});
   }
 }

@@ -1,6 +1,7 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.base.Caching;
+import io.anabranch.base.DirectFile;
 import org.jspecify.annotations.Nullable;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.store.rocks.Failures;
@@ -25,7 +26,7 @@ final class BlockOutput implements AutoCloseable {
   private final FileChannel channel;
   private final LZ4JNIFastResetCompressor compressor;
   private final Encoder pending = new Encoder();
-  private @Nullable FileChannel direct;
+  private @Nullable DirectFile direct;
   private long written;
 
   BlockOutput(Path file, Caching caching) {
@@ -36,7 +37,7 @@ final class BlockOutput implements AutoCloseable {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.WRITE));
-    direct = caching.openDirect(file, StandardOpenOption.WRITE).orElse(null);
+    direct = DirectFile.open(file, StandardOpenOption.WRITE, caching);
     compressor = Format.LZ4.fastResetCompressor(ACCELERATION);
   }
 
@@ -71,7 +72,7 @@ final class BlockOutput implements AutoCloseable {
     pending.fixed32(Format.checksum(Format.CRC32C_CHECKSUM, pending.array(), start, size));
     if (pending.length() >= PIECE_BYTES) {
       // A partial page would go to the disk twice.
-      write(pending.length() / Caching.PAGE_BYTES * Caching.PAGE_BYTES);
+      write(pending.length() / DirectFile.PAGE_BYTES * DirectFile.PAGE_BYTES);
     }
     return handle;
   }
@@ -101,9 +102,12 @@ final class BlockOutput implements AutoCloseable {
     ByteBuffer piece = ByteBuffer.wrap(pending.array(), 0, count);
     Failures.run(() -> {
       if (direct == null) {
-        QuietDisk.writeSynced(channel, piece, written);
+while (piece.hasRemaining()) {
+ channel.write(piece, written + piece.position());
+}
+QuietDisk.sync(channel);
       } else {
-        QuietDisk.writeDirect(direct, piece, written);
+        QuietDisk.write(direct, piece, written);
       }
     });
     written += count;

@@ -1,0 +1,87 @@
+package io.anabranch.base;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A file that is read or written past the page cache. */
+public final class DirectFile implements AutoCloseable {
+  /** The disk is given only whole pages. */
+  public static final int PAGE_BYTES = 4 << 10;
+
+  private static final int TRANSFER_BYTES = 288 << 10;
+  private static final OpenOption DIRECT = directOption();
+
+  /**
+   * The JDK would lend an aligned buffer itself. But on a thread that also uses ordinary channels,
+   * its cache of them leaked native memory as fast as the file was read.
+   */
+  private static final ThreadLocal<ByteBuffer> ALIGNED =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocateDirect(TRANSFER_BYTES + PAGE_BYTES).alignedSlice(PAGE_BYTES));
+
+  private final FileChannel channel;
+
+  private DirectFile(FileChannel channel) {
+    this.channel = channel;
+  }
+
+  /** Opens an existing file. Returns null if it is to be cached, or if its file system says no. */
+  public static @Nullable DirectFile open(Path file, OpenOption mode, Caching caching) {
+    try {
+      return caching == Caching.DIRECT && PAGE_BYTES % Files.getFileStore(file).getBlockSize() == 0
+          ? new DirectFile(FileChannel.open(file, mode, DIRECT))
+          : null;
+    } catch (IOException | UnsupportedOperationException _) {
+      // If the file itself is at fault, the caller's ordinary way to it says so.
+      return null;
+    }
+  }
+
+  /** Reads some bytes from any offset, as {@link FileChannel#read(ByteBuffer, long)} does. */
+  public int read(ByteBuffer into, long offset) throws IOException {
+    int before = Math.floorMod(offset, PAGE_BYTES);
+    int pages = Math.ceilDiv(Math.min(before + into.remaining(), TRANSFER_BYTES), PAGE_BYTES);
+    ByteBuffer aligned = ALIGNED.get().clear().limit(pages * PAGE_BYTES);
+    int count = Math.min(channel.read(aligned, offset - before) - before, into.remaining());
+    if (count <= 0) {
+      return -1;
+    }
+    into.put(aligned.slice(before, count));
+    return count;
+  }
+
+  /** Writes whole pages. They reach the disk, but are durable only once the file is synced. */
+  public void write(ByteBuffer pages, long offset) throws IOException {
+    while (pages.hasRemaining()) {
+      int count = Math.min(pages.remaining(), TRANSFER_BYTES);
+      ByteBuffer aligned = ALIGNED.get().clear().put(pages.slice(pages.position(), count)).flip();
+      int written = channel.write(aligned, offset);
+      pages.position(pages.position() + written);
+      offset += written;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** The JDK has this option only in a package that the compiler warns of. */
+  private static OpenOption directOption() {
+    try {
+      return Stream.of(Class.forName("com.sun.nio.file.ExtendedOpenOption").getEnumConstants())
+          .map(OpenOption.class::cast)
+          .filter(option -> option.toString().equals("DIRECT"))
+          .findFirst()
+          .orElseThrow();
+    } catch (ClassNotFoundException e) {
+      throw new IllegalStateException("the JDK lacks the module jdk.unsupported", e);
+    }
+  }
+}
