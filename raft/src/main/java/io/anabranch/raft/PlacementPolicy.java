@@ -159,7 +159,9 @@ final class PlacementPolicy {
     int count = 0;
     for (Follower peer : view.followers()) {
       Condition condition = peer.condition();
-      if (condition.fitness() == Fitness.READY && !condition.cold() && condition.unfinishedWork() > 0) {
+      if (condition.fitness() == Fitness.READY
+          && !condition.cold()
+          && condition.unfinishedWork() > 0) {
         count++;
       }
     }

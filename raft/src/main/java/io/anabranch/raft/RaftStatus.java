@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param caughtUp whether it votes, knows a leader, and is applying what that leader commits
  * @param waiting why it is not caught up, in words for an operator
  * @param damage what an {@linkplain RaftGroup#inspect inspection} found, until it is repaired
- * @param majorityAtWork whether it leads, and a majority without it is sound and has unfinished work
+ * @param majorityAtWork whether it leads, and a majority without it is sound and has unfinished
+ *     work
  */
 public record RaftStatus(
     Role role,
@@ -22,7 +23,7 @@ public record RaftStatus(
     boolean caughtUp,
     @Nullable String waiting,
     @Nullable String damage,
- boolean majorityAtWork) {
+    boolean majorityAtWork) {
   /** A replica's part in its group. */
   public enum Role {
     /** Restarted, and not yet allowed to vote. */

@@ -98,7 +98,8 @@ final class Replica {
             applier.appliedIndex(),
             false,
             "starting",
-            null, /* majorityAtWork= */ false);
+            null,
+            /* majorityAtWork= */ false);
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
     inspection = new Inspection(this, machine);
@@ -569,7 +570,8 @@ final class Replica {
             waiting == null,
             waiting,
             inspection.damage(),
- leadership != null && leadership.handover().followersAtWork() > config.members().size() / 2);
+            leadership != null
+                && leadership.handover().followersAtWork() > config.members().size() / 2);
   }
 
   private @Nullable String waiting() {

@@ -93,7 +93,10 @@ final class UnfinishedWork {
     } else if (!replica.stalled() && replica.raft().status().caughtUp()) {
       firstStalledAt = null;
     }
-    replica.store().prioritizeBuilds(isAwaited() && !leavesToFollowers(pieces) ? Priority.AWAITED : Priority.BEHIND);
+    replica
+        .store()
+        .prioritizeBuilds(
+            isAwaited() && !leavesToFollowers(pieces) ? Priority.AWAITED : Priority.BEHIND);
     if (pieces > 0 || firstStalledAt != null) {
       changed();
     }

@@ -51,8 +51,8 @@ public interface Store extends StoreReader, AutoCloseable {
   void pauseBuilds(Set<TreeId> trees);
 
   /**
-   * Says that a copy of so many bytes is on its way, and that builds may follow it at once. If it is
-   * large, the builder rehearses meanwhile. Blocks.
+   * Says that a copy of so many bytes is on its way, and that builds may follow it at once. If it
+   * is large, the builder rehearses meanwhile. Blocks.
    */
   void expectCopy(long bytes);
 

@@ -30,8 +30,8 @@ final class Shares {
   private static final long CREDIT_NANOS = Duration.ofMillis(4).toNanos();
 
   /**
-   * Lower priorities put off even their floors for this many steps of work above them, in which most
-   * copies and builds end. Their floors took a fifth of what a build had on two processors.
+   * Lower priorities put off even their floors for this many steps of work above them, in which
+   * most copies and builds end. Their floors took a fifth of what a build had on two processors.
    */
   private static final int STEPS_OF_DEFERRAL = 1200;
 

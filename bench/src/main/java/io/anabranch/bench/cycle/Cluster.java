@@ -28,7 +28,11 @@ public record Cluster(
     ApiClient api, Progress progress, List<String> gateways, Optional<Path> authority) {
   private static final Duration BUILD_POLL = Duration.ofMillis(50);
   private static final Set<MergeStatus.State> UNDER_WAY =
-      Set.of(MergeStatus.State.BUILDING, MergeStatus.State.VERIFYING, MergeStatus.State.READY, MergeStatus.State.SWAPPING);
+      Set.of(
+          MergeStatus.State.BUILDING,
+          MergeStatus.State.VERIFYING,
+          MergeStatus.State.READY,
+          MergeStatus.State.SWAPPING);
 
   /** A cluster on this machine, which needs no TLS. */
   public Cluster(ApiClient api, Progress progress) {

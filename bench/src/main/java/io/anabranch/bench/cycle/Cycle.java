@@ -124,10 +124,11 @@ public final class Cycle implements AutoCloseable {
           Role.OTHER,
           0,
           () -> {
-              cluster.awaitMerged(branch);
-              watch
-                  .awaitSettled(swappedMillis, LONGEST_SETTLING)
-                  .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3));});
+            cluster.awaitMerged(branch);
+            watch
+                .awaitSettled(swappedMillis, LONGEST_SETTLING)
+                .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3));
+          });
       MergeStatus merge = cluster.api().mergeStatus(branch);
       return new Result(
           reversed,

@@ -1,18 +1,18 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
-import java.util.List;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.StoreException;
+import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.sst.MergeScan;
-import io.anabranch.base.Bytes;
-import io.anabranch.base.DurableFiles;
-import io.anabranch.base.Wire;
-import io.anabranch.store.StoreException;
-import io.anabranch.store.rocks.Failures;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -22,7 +22,8 @@ import java.util.function.ToLongFunction;
  *
  * @param markBytes how finely a merge can be split
  */
-record BuildFolder(Path folder, Caching caching, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
+record BuildFolder(
+    Path folder, Caching caching, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 
@@ -33,7 +34,7 @@ record BuildFolder(Path folder, Caching caching, int sortBytes, long markBytes, 
   static BuildFolder of(Path folder, Workers workers) {
     return new BuildFolder(
         folder,
- Caching.CACHED,
+        Caching.CACHED,
         workers.sortBytes(),
         workers.leastRangeBytes() / MARKS_PER_RANGE,
         workers.freeBytes());

@@ -82,7 +82,8 @@ final class FileSink implements Sink, AutoCloseable {
           new TableWriter(
               buildFolder.file(name()),
               output.slot(),
-              output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES, buildFolder.caching());
+              output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES,
+              buildFolder.caching());
     }
     mark = chunk.key(entry, last).copy(0, output.groupLength(chunk, entry));
   }

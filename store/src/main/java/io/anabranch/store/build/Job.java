@@ -1,16 +1,16 @@
 package io.anabranch.store.build;
 
-import io.anabranch.base.Caching;
-import io.anabranch.model.row.KeyRange;
-import io.anabranch.store.rocks.View;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.BuildProgress;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Spaces;
@@ -97,7 +97,8 @@ final class Job {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
     boolean small = isSmall(start, runner.workers());
-    BuildFolder folder = small ? buildFolder : buildFolder.with(runner.workers().chore(this::caching));
+    BuildFolder folder =
+        small ? buildFolder : buildFolder.with(runner.workers().chore(this::caching));
     Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();

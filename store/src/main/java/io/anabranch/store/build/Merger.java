@@ -105,7 +105,8 @@ final class Merger {
   }
 
   private MergeScan scan(List<SortedFile> files, KeyRange range) {
-    return buildFolder.scan(files.stream().map(SortedFile::table).toList(),
+    return buildFolder.scan(
+        files.stream().map(SortedFile::table).toList(),
         files.getFirst().space(),
         range,
         MergeScan.LATEST);

@@ -203,8 +203,7 @@ public final class Rehearsal implements AutoCloseable {
   private Product build(List<TableFile> source, KeyRange range) {
     Build build = change();
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
-    MergeScan live =
-        buildFolder.scan(source, INPUT.live(), range, MergeScan.LATEST);
+    MergeScan live = buildFolder.scan(source, INPUT.live(), range, MergeScan.LATEST);
     try (View view = runner.view();
         Task task = new Task(buildFolder, "built", build.members().size(), runner.pacer());
         MergeScan scan = INPUT.over(live, view, range)) {
@@ -220,8 +219,7 @@ public final class Rehearsal implements AutoCloseable {
   }
 
   private Tally read(List<TableFile> files, Space space, KeyRange range, long sequence) {
-    return Verifier.tally(
-        buildFolder.scan(files, space, range, sequence), runner.pacer());
+    return Verifier.tally(buildFolder.scan(files, space, range, sequence), runner.pacer());
   }
 
   private Bytes group(long number) {

@@ -135,10 +135,8 @@ final class Verifier {
             Tally.class,
             () ->
                 tally(
-                    buildFolder.scan(moment.links(),
-                        piece.space(),
-                        piece.range(),
-                        moment.sequence()),
+                    buildFolder.scan(
+                        moment.links(), piece.space(), piece.range(), moment.sequence()),
                     runner.pacer()));
     meter.verifiedOneOf(moment.pieces().size());
     Failpoints.reach("build.piece-read");

@@ -2,16 +2,16 @@ package io.anabranch.store.sst;
 
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
-import java.io.IOException;
-import java.nio.file.StandardOpenOption;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.Tuning;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ final class BlockFile implements AutoCloseable {
   BlockFile(Path path, Caching caching) {
     this.path = path;
     channel = Failures.call(() -> FileChannel.open(path));
- direct = DirectFile.open(path, StandardOpenOption.READ, caching);
+    direct = DirectFile.open(path, StandardOpenOption.READ, caching);
   }
 
   /** Reads the footer, which also says how the blocks are checked. */
@@ -129,12 +129,11 @@ final class BlockFile implements AutoCloseable {
     if (offset < storedFrom || offset + length > storedTo) {
       boolean follows = offset >= storedFrom && offset <= storedTo;
       int ahead = direct == null ? READ_AHEAD_BYTES : DIRECT_READ_AHEAD_BYTES;
-int wanted = follows ? Math.max(length, ahead) : length;
+      int wanted = follows ? Math.max(length, ahead) : length;
       stored.length(0).reserve(wanted);
       ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
       while (buffer.position() < length) {
-        if (offset < 0
-            || Failures.call(() -> read(buffer, offset + buffer.position())) < 0) {
+        if (offset < 0 || Failures.call(() -> read(buffer, offset + buffer.position())) < 0) {
           throw damaged("is cut short");
         }
       }
@@ -155,9 +154,9 @@ int wanted = follows ? Math.max(length, ahead) : length;
   @Override
   public void close() {
     Failures.run(() -> {
-try (direct) {
- channel.close();
-}
-});
+      try (direct) {
+        channel.close();
+      }
+    });
   }
 }

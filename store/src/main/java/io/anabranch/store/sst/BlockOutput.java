@@ -2,7 +2,6 @@ package io.anabranch.store.sst;
 
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Tuning;
@@ -12,10 +11,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import net.jpountz.lz4.LZ4JNIFastResetCompressor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Appends blocks to a new table. It sends each small piece to the disk as it goes, so that a sync of the Raft
- * log never waits behind much.
+ * Appends blocks to a new table. It sends each small piece to the disk as it goes, so that a sync
+ * of the Raft log never waits behind much.
  */
 final class BlockOutput implements AutoCloseable {
   private static final int PIECE_BYTES = 256 << 10;
@@ -102,10 +102,10 @@ final class BlockOutput implements AutoCloseable {
     ByteBuffer piece = ByteBuffer.wrap(pending.array(), 0, count);
     Failures.run(() -> {
       if (direct == null) {
-while (piece.hasRemaining()) {
- channel.write(piece, written + piece.position());
-}
-QuietDisk.sync(channel);
+        while (piece.hasRemaining()) {
+          channel.write(piece, written + piece.position());
+        }
+        QuietDisk.sync(channel);
       } else {
         QuietDisk.write(direct, piece, written);
       }
@@ -119,9 +119,9 @@ QuietDisk.sync(channel);
   public void close() {
     compressor.close();
     try {
- endData();
- } finally {
-   Failures.run(channel::close);
-}
+      endData();
+    } finally {
+      Failures.run(channel::close);
+    }
   }
 }

@@ -1,7 +1,7 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Scan;
@@ -34,12 +34,19 @@ public final class MergeScan implements AutoCloseable {
     boolean unwrap(Span stored, Span into);
   }
 
-  public MergeScan(Path folder, Caching caching, List<TableFile> files, Space space, KeyRange range, long sequence) {
+  public MergeScan(
+      Path folder,
+      Caching caching,
+      List<TableFile> files,
+      Space space,
+      KeyRange range,
+      long sequence) {
     byte[] from = space.lowerBound(range);
     byte[] to = space.upperBound(range);
     List<TableFile> needed = files.stream().filter(file -> file.overlaps(space, range)).toList();
     for (List<TableFile> run : runs(needed, TableFile::first, TableFile::last)) {
-      sources.add(new Chain(run, file -> new TableCursor(folder, caching, file, from, to, sequence)));
+      sources.add(
+          new Chain(run, file -> new TableCursor(folder, caching, file, from, to, sequence)));
     }
   }
 

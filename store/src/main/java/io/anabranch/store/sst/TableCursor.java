@@ -1,7 +1,7 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
@@ -32,7 +32,8 @@ final class TableCursor implements AutoCloseable {
   private boolean keyTaken;
   private boolean ended;
 
-  TableCursor(Path folder, Caching caching, TableFile table, byte[] from, byte[] to, long mostSequence) {
+  TableCursor(
+      Path folder, Caching caching, TableFile table, byte[] from, byte[] to, long mostSequence) {
     this.from = from;
     this.to = to;
     this.mostSequence = mostSequence;

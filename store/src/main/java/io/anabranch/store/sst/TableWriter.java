@@ -1,7 +1,7 @@
 package io.anabranch.store.sst;
 
-import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Space;

@@ -2,11 +2,11 @@ package io.anabranch.store.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.anabranch.base.budget.Priority;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +34,10 @@ class RehearsalTest {
             16 << 20,
             Folders::freeBytes);
     try (Tuning tuning = new Tuning(4 << 20, 16 << 20, false)) {
-      assertThat(new Rehearsal(folder.resolve("rehearsal"), tuning, workers, Priority.HOUSEKEEPING).run()).isTrue();
+      assertThat(
+              new Rehearsal(folder.resolve("rehearsal"), tuning, workers, Priority.HOUSEKEEPING)
+                  .run())
+          .isTrue();
     } finally {
       Failpoints.listen(null);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Chunk;
@@ -36,7 +37,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import io.anabranch.base.Caching;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -229,7 +229,8 @@ class TablesTest {
     Compactions.deleteUncompacted(rocks, space.family(), 0, SLOT);
     rocks.families().flush();
     try (View view = rocks.view()) {
-      assertThat(read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+      assertThat(
+              read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
           .isNotEmpty()
           .isEqualTo(read(view.scan(space)));
     }
@@ -241,8 +242,8 @@ class TablesTest {
     rocks.families().flush();
     Compactions.deleteUncompacted(rocks, space.family(), SLOT, SLOT + 1);
     rocks.families().flush();
-    assertThatThrownBy(
-            () -> read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
+    assertThatThrownBy(() ->
+            read(new MergeScan(folder, caching, link(), space, KeyRange.ALL, MergeScan.LATEST)))
         .hasMessageContaining("deletes a range");
   }
 
@@ -273,8 +274,8 @@ class TablesTest {
           FileChannel.open(folder.resolve(files.getFirst().name()), StandardOpenOption.WRITE)) {
         file.truncate(size);
       }
-      assertThatThrownBy(
-              () -> read(new MergeScan(folder, caching, files, space, KeyRange.ALL, MergeScan.LATEST)))
+      assertThatThrownBy(() ->
+              read(new MergeScan(folder, caching, files, space, KeyRange.ALL, MergeScan.LATEST)))
           .isInstanceOfSatisfying(
               StoreException.class,
               e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
@@ -287,11 +288,13 @@ class TablesTest {
       Chunk chunk = new Chunk();
       chunk.add(Span.of(Keys.of(200)), new Span());
       chunk.add(Span.of(key), new Span());
-      try (TableWriter writer = new TableWriter(folder.resolve("apart.sst"), SLOT, false, caching)) {
+      try (TableWriter writer =
+          new TableWriter(folder.resolve("apart.sst"), SLOT, false, caching)) {
         writer.add(chunk, 0, 1);
         assertThatThrownBy(() -> writer.add(chunk, 1, 2)).hasMessageContaining("out of order");
       }
-      try (TableWriter writer = new TableWriter(folder.resolve("together.sst"), SLOT, false, caching)) {
+      try (TableWriter writer =
+          new TableWriter(folder.resolve("together.sst"), SLOT, false, caching)) {
         assertThatThrownBy(() -> writer.add(chunk, 0, 2)).hasMessageContaining("out of order");
       }
     }
