@@ -6,7 +6,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
-import io.anabranch.protocol.Scout.Way;
+import io.anabranch.protocol.LeaderFinder.Way;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The way to one shard's leader. One timer watches all the calls in flight, and only while there
  * are any, so that a call costs no timer of its own and an idle route costs nothing.
  */
-final class Route implements Scout.Listener {
+final class Route implements LeaderFinder.Listener {
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -31,7 +31,7 @@ final class Route implements Scout.Listener {
   private final int shard;
   private final List<NodeId> replicas;
   private final boolean detours;
-  private final Scout scout;
+  private final LeaderFinder finder;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private Way way;
   private long leaderTerm;
@@ -49,7 +49,7 @@ final class Route implements Scout.Listener {
     this.scheduler = scheduler;
     this.shard = shard;
     this.replicas = List.copyOf(replicas);
-    this.scout = new Scout(transport, shard, this.replicas, this);
+    this.finder = new LeaderFinder(transport, shard, this.replicas, this);
     this.way = new Way(replicas.getFirst(), null);
     this.nextSurveyNanos = scheduler.nanos();
     this.nextCheckNanos = nextSurveyNanos;
@@ -129,7 +129,7 @@ final class Route implements Scout.Listener {
       if (refused || (slow && now - nextSurveyNanos >= 0)) {
         nextSurveyNanos = now + SLOW_NANOS / 2;
         NodeId except = refused ? null : present.leader();
-        actions.add(() -> scout.survey(except));
+        actions.add(() -> finder.survey(except));
       }
       if (detours && (slow || present.via() != null) && now - nextCheckNanos >= 0) {
         nextCheckNanos = now + CHECK_INTERVAL_NANOS;
@@ -144,9 +144,9 @@ final class Route implements Scout.Listener {
   }
 
   private void check(Way present) {
-    scout.check(present);
+    finder.check(present);
     if (present.via() != null) {
-      scout.checkLink(present);
+      finder.checkLink(present);
     }
   }
 
@@ -189,7 +189,7 @@ final class Route implements Scout.Listener {
           Duration.ofNanos(
               Math.clamp(deadlineNanos - sentNanos, WATCH_INTERVAL.toNanos(), tryNanos));
       return () ->
-          scout
+          finder
               .send(to, request.apply(repeated), timeout)
               .whenComplete((answer, failure) -> ended(number, answer, failure).run());
     }
@@ -227,9 +227,9 @@ final class Route implements Scout.Listener {
       }
       if (tries > REDIRECTS_WITHOUT_PAUSE) {
         // After any other refusal the leader would answer at once, and the call would spin.
-        return refusal instanceof CallException.NotLeader ? () -> scout.survey(null) : () -> {};
+        return refusal instanceof CallException.NotLeader ? () -> finder.survey(null) : () -> {};
       }
-      return way.equals(tried) ? () -> scout.survey(null) : nextTry();
+      return way.equals(tried) ? () -> finder.survey(null) : nextTry();
     }
 
     Runnable giveUp() {

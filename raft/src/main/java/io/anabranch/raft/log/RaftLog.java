@@ -212,7 +212,6 @@ public final class RaftLog {
       batch.startNanos = scheduler.nanos();
       gathering = new Batch();
       writing = batch;
-      batch.startNanos = scheduler.nanos();
       diskLoop.execute(() -> persist(batch));
     }
   }
@@ -249,11 +248,12 @@ public final class RaftLog {
   }
 
   private void persisted(Batch batch, List<Segments.Extent> written) {
+    long tookNanos = scheduler.nanos() - batch.startNanos;
     if (batch.bytes <= SMALL_BATCH_BYTES) {
-      scheduler.budget().synced(scheduler.nanos() - batch.startNanos);
+      scheduler.budget().synced(tookNanos);
     }
     failure = null;
-    syncNanos = OptionalLong.of(scheduler.nanos() - batch.startNanos);
+    syncNanos = OptionalLong.of(tookNanos);
     extents = written;
     synced = batch.lastIndex;
     shrinkCache();

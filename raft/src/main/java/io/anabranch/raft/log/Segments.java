@@ -1,6 +1,7 @@
 package io.anabranch.raft.log;
 
 import io.anabranch.base.Scheduler;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * The files of a log, for the disk's loop. To drop a suffix, its records are erased and a new
  * segment names an earlier entry as its predecessor, which supersedes whatever followed that entry.
  */
-final class Segments implements java.io.Closeable {
+final class Segments implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
   private static final String SUFFIX = ".segment";
   private static final String SPARE = "spare";
@@ -143,7 +144,7 @@ final class Segments implements java.io.Closeable {
         disk.syncFolder();
       }
     } finally {
-      superseded.forEach(this::discard);
+      superseded.forEach(segment -> free(segment, segment.file));
     }
   }
 
@@ -215,16 +216,21 @@ final class Segments implements java.io.Closeable {
 
   void trimThrough(long index) {
     while (chain.size() > 1 && chain.get(1).previous().index() <= index) {
-      discard(chain.removeFirst());
+      Segment trimmed = chain.removeFirst();
+      free(
+          trimmed,
+          () -> {
+            trimmed.file.close();
+            disk.delete(trimmed.name);
+          });
     }
   }
 
   /** Freeing blocks can take long, so it happens off the loop. Recovery deletes what is left. */
-  private void discard(Segment segment) {
+  private void free(Segment segment, Closeable freeing) {
     scheduler.offload(() -> {
       try {
-        segment.file.close();
-        disk.delete(segment.name);
+        freeing.close();
       } catch (IOException e) {
         LOG.warn("Could not delete {}: {}", segment.name, e.toString());
       }

@@ -222,7 +222,7 @@ public final class Rocks implements AutoCloseable {
   /** Returns whether unused files still wait to be deleted. */
   public boolean holdsTrash() {
     try {
-      return trash.listedBytes() > 0;
+      return trash.remains();
     } catch (UncheckedIOException _) {
       // The store is being replaced, and its folder is on the way out.
       return true;

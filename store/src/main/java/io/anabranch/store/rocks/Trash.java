@@ -3,6 +3,7 @@ package io.anabranch.store.rocks;
 import io.anabranch.base.Folders;
 import io.anabranch.base.budget.Budget;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.Env;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -25,9 +26,11 @@ final class Trash {
 
   private final Path folder;
   private final SstFileManager manager;
+  private final AtomicLong surveys = new AtomicLong();
   private long bytes;
   private long bytesPerSecond = MOST_BYTES_PER_SECOND;
   private boolean crowdsDisk;
+  private volatile long surveysWhenEmpty = -1;
 
   Trash(Path folder) throws RocksDBException {
     this.folder = folder;
@@ -41,7 +44,7 @@ final class Trash {
   }
 
   /** Looks how much there is, which RocksDB does not tell. Blocks. */
-  long listedBytes() {
+  private long listedBytes() {
     return Folders.list(folder).stream()
         .filter(file -> file.toString().endsWith(".trash"))
         .mapToLong(file -> file.toFile().length())
@@ -50,6 +53,7 @@ final class Trash {
 
   /** Blocks. */
   void survey() {
+    surveys.incrementAndGet();
     long found = listedBytes();
     long free = Folders.freeBytes(folder);
     synchronized (this) {
@@ -57,6 +61,19 @@ final class Trash {
       // A long bulk load can outrun any gentle rate.
       crowdsDisk = found > free / 4;
     }
+  }
+
+  /**
+   * Returns whether any is left. The estimate could end too soon, so this lists the folder, but
+   * only from each survey until it has found none. Every flush and sweep ends with a survey.
+   */
+  boolean remains() {
+    long surveyed = surveys.get();
+    if (surveysWhenEmpty != surveyed && listedBytes() > 0) {
+      return true;
+    }
+    surveysWhenEmpty = surveyed;
+    return false;
   }
 
   synchronized boolean holdsAny() {

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out for a {@link Route} which replica leads, and by which way that one can be reached. */
-final class Scout {
+final class LeaderFinder {
   /** A leader, and the replica that passes requests on to it if the link to it is cut. */
   record Way(NodeId leader, @Nullable NodeId via) {}
 
@@ -42,7 +42,7 @@ final class Scout {
   private final Set<NodeId> asked = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean knocking = new AtomicBoolean();
 
-  Scout(Transport transport, int shard, List<NodeId> replicas, Listener listener) {
+  LeaderFinder(Transport transport, int shard, List<NodeId> replicas, Listener listener) {
     this.transport = transport;
     this.shard = shard;
     this.replicas = replicas;
