@@ -33,15 +33,33 @@ public final class Memory {
           "-XX:FreqInlineSize=150",
           "-XX:InlineSmallCode=1200");
 
+  /**
+   * What a shard node or a gateway takes whatever its size: the JVM's classes, compiled code,
+   * stacks and libraries. It was measured at 145 MB (journal/memory-of-a-node.md).
+   */
+  private static final long FIXED_BYTES = 160 << 20;
+
   private Memory() {}
 
-  /** Returns what RocksDB's caches and write buffers, and the builder's sorts, may take. */
+  /**
+   * Returns what RocksDB's caches and write buffers, and the builder's sorts, may take. Sorts are
+   * on the heap, so their quarter pays for the gaps that malloc leaves between the others' blocks.
+   */
   static long storageBytes(NodeConfig node) {
-    return node.memory().bytes() * 2 / 5;
+    return (node.memory().bytes() - FIXED_BYTES) * 2 / 5;
+  }
+
+  private static long heapBytes(NodeConfig node) {
+    long memory = node.memory().bytes();
+    return switch (node.role()) {
+      case SHARD -> Math.min(memory * 45, (memory - FIXED_BYTES) * 55) / 100;
+      case GATEWAY -> Math.min(memory * 70, (memory - FIXED_BYTES) * 90) / 100;
+      case CATALOG -> memory * 70 / 100;
+    };
   }
 
   public static List<String> javaOptions(NodeConfig node) {
-    long heap = (node.memory().bytes() >> 20) * (node.role() == NodeRole.SHARD ? 45 : 70) / 100;
+    long heap = heapBytes(node) >> 20;
     // ZGC stalls a thread that allocates from a full heap, so it is told to leave room for a burst.
     long softHeap = heap * 7 / 10;
     var options =

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** What a cluster file must satisfy. All that is wrong is reported at once. */
 final class ConfigRules {
   private static final int MOST_SHARDS = 1024;
-  private static final Size LEAST_MEMORY = Size.megabytes(256);
+  private static final Size LEAST_MEMORY = Size.megabytes(512);
+  private static final Size LEAST_CATALOG_MEMORY = Size.megabytes(256);
 
   private final ClusterConfig config;
   private final List<String> problems = new ArrayList<>();
@@ -82,11 +83,8 @@ final class ConfigRules {
             == NodeConfig.isLoopback(config.nodes().getFirst().host()),
         "%s: either every host is loopback or none is",
         id);
-    require(
-        node.memory().bytes() >= LEAST_MEMORY.bytes(),
-        "%s: memory must be at least %s",
-        id,
-        LEAST_MEMORY);
+    Size least = node.role() == NodeRole.CATALOG ? LEAST_CATALOG_MEMORY : LEAST_MEMORY;
+    require(node.memory().bytes() >= least.bytes(), "%s: memory must be at least %s", id, least);
     require(node.generation() >= 1, "%s: generation must be at least 1", id);
     claim(id, "the id " + id, List.of(id));
     claim(id, "the folder " + node.dataDir(), List.of(node.host(), node.dataDir()));

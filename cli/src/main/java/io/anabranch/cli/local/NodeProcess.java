@@ -91,7 +91,8 @@ final class NodeProcess {
             Stream.of(System.getProperty("java.class.path").split(":"))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(":")));
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    // Each arena keeps the most that it ever held, so several would outgrow the node's memory.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "1");
     builder.environment().remove("ANABRANCH_TOKEN");
     builder.start().onExit().join();
   }
