@@ -51,6 +51,15 @@ public interface Transport {
     send(to, group, message);
   }
 
+  /**
+   * Like {@link #send}, but on the connection that the node has opened to this one, if there is
+   * one. Each side's packets then acknowledge the other's, which would take packets of their own on
+   * two connections. It keeps no order with messages that are sent the other way.
+   */
+  default void sendBack(NodeId to, int group, Message message) {
+    send(to, group, message);
+  }
+
   /** Serves a record class to the given kinds of node. Any other kind is refused. */
   <R, Q extends Request<R>> Registration serve(
       int group, Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler);

@@ -82,7 +82,7 @@ final class Following {
     boolean matches = previous.index() < log.terms().baseIndex() || log.terms().contains(previous);
     beyondLog = !matches && message.oldest();
     if (!matches) {
-      replica.send(leader, new Rejected(message.term(), message.serial(), hint(previous.index())));
+      replica.answer(leader, new Rejected(message.term(), message.serial(), hint(previous.index())));
       return;
     }
     boolean written = store(previous.index(), message.entries());
@@ -132,7 +132,7 @@ final class Following {
 
   private void acknowledge() {
     reported = Math.min(held, log.syncedIndex());
-    replica.send(
+    replica.answer(
         leader,
         new Accepted(
             replica.term(),

@@ -152,6 +152,11 @@ final class Replica {
     transport.send(peer, config.group(), message);
   }
 
+  /** Sends to the leader that this replica follows, on that one's own connection. */
+  void answer(NodeId leader, RaftMessage message) {
+    transport.sendBack(leader, config.group(), message);
+  }
+
   void receive(NodeId peer, RaftMessage message) {
     switch (message) {
       case Probe probe -> admission.answer(peer, probe);
@@ -516,7 +521,7 @@ final class Replica {
   CompletableFuture<?> withdraw() {
     NodeId holder = leadership == null ? liveLeader() : leadership.closestFollower();
     if (following != null) {
-      send(following.leader, new Goodbye(term()));
+      answer(following.leader, new Goodbye(term()));
     }
     withdrawn = true;
     resign();

@@ -1,5 +1,9 @@
 package io.anabranch.net.tcp;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.anabranch.net.Lane;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.anabranch.net.NodeId;
@@ -9,13 +13,23 @@ import java.util.List;
 /** The connections that other nodes have open to this one. Any thread may use it. */
 final class Callers {
   private final SetMultimap<NodeId, Channel> channels = HashMultimap.create();
+  private final Map<Route, Channel> newest = new ConcurrentHashMap<>();
 
-  synchronized void add(NodeId caller, Channel channel) {
+  synchronized void add(NodeId caller, Lane lane, Channel channel) {
+    newest.put(new Route(caller, lane), channel);
     channels.put(caller, channel);
   }
 
   synchronized void remove(NodeId caller, Channel channel) {
     channels.remove(caller, channel);
+    for (Lane lane : Lane.values()) {
+      newest.remove(new Route(caller, lane), channel);
+    }
+  }
+
+  /** Returns the connection that a node uses for a lane. Any older one is dead, if not yet shut. */
+  @Nullable Channel newest(NodeId caller, Lane lane) {
+    return newest.get(new Route(caller, lane));
   }
 
   /**

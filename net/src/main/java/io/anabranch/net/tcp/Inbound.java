@@ -103,14 +103,14 @@ final class Inbound extends FrameHandler {
                         endpoint
                             .threads(Lane.BULK)
                             .register(channel)
-                            .addListener(_ -> welcome(channel, identity))));
+                            .addListener(_ -> welcome(channel, identity, hello.lane()))));
       } else {
-        welcome(channel, identity);
+        welcome(channel, identity, hello.lane());
       }
     }
   }
 
-  private void welcome(Channel channel, Identity identity) {
+  private void welcome(Channel channel, Identity identity, Lane lane) {
     boolean encrypt = endpoint.encryptLoopback() || !Connections.isLoopback(channel);
     channel
         .writeAndFlush(
@@ -118,7 +118,7 @@ final class Inbound extends FrameHandler {
         .addListener(written -> {
           if (written.isSuccess() && channel.isActive()) {
             Connections.establish(channel, encrypt, LONGEST_IDLE, new Receipts());
-            endpoint.callers().add(identity.peer().id(), channel);
+            endpoint.callers().add(identity.peer().id(), lane, channel);
           }
         });
   }

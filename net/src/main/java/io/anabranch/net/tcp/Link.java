@@ -312,8 +312,9 @@ final class Link {
         case WELCOME -> welcomed(context, Wire.decode(Inbound.Welcome.class, frame.body()));
         case REFUSAL ->
             close(context, "refused: " + new String(frame.body().array(), StandardCharsets.UTF_8));
+        case MESSAGE -> endpoint.services().deliver(listener.peer(), frame.envelope());
         case PING -> {}
-        case HELLO, MESSAGE, REQUEST -> close(context, "it sent a " + frame.kind());
+        case HELLO, REQUEST -> close(context, "it sent a " + frame.kind());
       }
     }
 

@@ -37,8 +37,6 @@ import java.util.stream.Stream;
  * Bulk connections have threads of their own, so a large frame never holds up a small one.
  */
 public final class TcpTransport extends ServingTransport implements AutoCloseable {
-  private record Route(NodeId to, Lane lane) {}
-
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
 
@@ -136,6 +134,17 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   @Override
+  public void sendBack(NodeId to, int group, Message message) {
+    Channel theirs = endpoint.callers().newest(to, message.lane());
+    if (theirs != null && theirs.isWritable()) {
+      theirs.writeAndFlush(
+          Frame.of(Frame.Kind.MESSAGE, 0, Envelope.of(group, message)), theirs.voidPromise());
+    } else {
+      send(to, group, message);
+    }
+  }
+
+  @Override
   public void close() {
     Stream.of(endpoint.promptThreads(), endpoint.bulkThreads())
         .map(threads -> threads.shutdownGracefully(0, 1, TimeUnit.SECONDS))
@@ -156,7 +165,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
 
   private Link link(NodeId to, Lane lane) {
     return links.computeIfAbsent(
-        new Route(to, lane), route -> new Link(endpoint, route.to, route.lane));
+        new Route(to, lane), route -> new Link(endpoint, route.peer(), route.lane()));
   }
 
   private static EventLoopGroup threads(String name, int count) {

@@ -136,6 +136,35 @@ class TcpTransportTest {
   }
 
   @Test
+  void aMessageGoesBackOnItsReceiversConnectionAndIsCheckedLikeAnyOther() throws IOException {
+    var server = echoServer();
+    var client = client();
+    var heard = new ConcurrentLinkedQueue<Integer>();
+    client.receive(0, Count.class, NodeKind.ANY, (_, count) -> heard.add(count.number()));
+    client.receive(1, Count.class, Set.of(NodeKind.CATALOG), (_, _) -> heard.add(-1));
+    server.serve(
+        1,
+        Echo.class,
+        NodeKind.ANY,
+        (caller, echo) -> {
+          server.sendBack(caller.id(), 1, new Count(0));
+          server.sendBack(caller.id(), 0, new Count(7));
+          return CompletableFuture.completedFuture(echo.bytes());
+        });
+    scheduler.await(client.call(SERVER, 1, new Echo(Lane.CONTROL, Bytes.EMPTY), PATIENCE));
+    // On a connection of its own, it would still be waiting for a handshake.
+    assertThat(heard).containsExactly(7);
+  }
+
+  @Test
+  void aMessageGoesBackOnANewConnectionIfItsReceiverHasNone() throws IOException {
+    var heard = new CompletableFuture<Count>();
+    echoServer().receive(0, Count.class, NodeKind.ANY, (_, count) -> heard.complete(count));
+    client().sendBack(SERVER, 0, new Count(7));
+    assertThat(heard).succeedsWithin(PATIENCE).isEqualTo(new Count(7));
+  }
+
+  @Test
   void tellsUnknownOutcomesFromUnsentRequests() throws IOException {
     var arrived = new CompletableFuture<Done>();
     var server =
