@@ -25,6 +25,7 @@ final class Leadership {
   private final List<NodeId> peers;
   private final List<Pipeline> pipelines;
   private final Handover handover;
+  private final FollowerPace pace;
   private final long firstIndex;
   private final List<List<Entry>> heldBack = new ArrayList<>();
   private List<CompletableFuture<Void>> unconfirmed = new ArrayList<>();
@@ -39,6 +40,7 @@ final class Leadership {
     applier = replica.applier;
     firstIndex = log.last().index() + 1;
     nextIndex = firstIndex + 1;
+    pace = new FollowerPace(replica.config.tuning().timesInStep());
     peers = replica.config.peers();
     pipelines = peers.stream().map(peer -> new Pipeline(replica, this, peer)).toList();
     handover = new Handover(replica, this, pipelines, policy);
@@ -83,7 +85,11 @@ final class Leadership {
   }
 
   private void append(List<Entry> entries) {
-    log.append(entries);
+    if (pace.inStep(replica.scheduler.nanos())) {
+      log.appendUnhurried(entries);
+    } else {
+      log.append(entries);
+    }
     pipelines.forEach(Pipeline::pump);
   }
 
@@ -113,6 +119,14 @@ final class Leadership {
 
   void answered(NodeId peer, Consumer<Pipeline> answer) {
     answer.accept(pipeline(peer));
+    long now = replica.scheduler.nanos();
+    pace.observe(
+        reachedByMajority(Long.MAX_VALUE, Pipeline::match),
+        reachedByMajority(0, Pipeline::match),
+        now);
+    if (!pace.inStep(now)) {
+      log.write();
+    }
     advance();
   }
 

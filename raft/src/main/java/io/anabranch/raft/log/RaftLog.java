@@ -35,6 +35,9 @@ public final class RaftLog {
   /** The time of a larger batch tells more of its size than of the disk's other work. */
   private static final int SMALL_BATCH_BYTES = 64 << 10;
 
+  /** How long entries that are in no hurry wait for others to share their sync. */
+  private static final Duration GATHERING = Duration.ofMillis(10);
+
   private sealed interface Change {}
 
   private record Save(Ballot ballot) implements Change {}
@@ -50,6 +53,7 @@ public final class RaftLog {
     long bytes;
     long lastIndex;
     long startNanos;
+    boolean due;
   }
 
   private final Executor owner;
@@ -69,6 +73,7 @@ public final class RaftLog {
   private long keptAfter = Long.MAX_VALUE;
   private Batch gathering = new Batch();
   private @Nullable Batch writing;
+  private boolean writeScheduled;
   private @Nullable String failure;
   private OptionalLong syncNanos = OptionalLong.empty();
 
@@ -162,6 +167,27 @@ public final class RaftLog {
   }
 
   public void append(List<Entry> entries) {
+    gather(entries);
+    write();
+  }
+
+  /** Like {@link #append}, but a few small entries wait a moment, or until the next change. */
+  public void appendUnhurried(List<Entry> entries) {
+    gather(entries);
+    if (gathering.bytes > SMALL_BATCH_BYTES / 2) {
+      write();
+    } else if (!writeScheduled) {
+      writeScheduled = true;
+      diskLoop.schedule(GATHERING, () -> owner.execute(this::gathered));
+    }
+  }
+
+  private void gathered() {
+    writeScheduled = false;
+    write();
+  }
+
+  private void gather(List<Entry> entries) {
     for (Entry entry : entries) {
       terms.append(entry.term());
       cache.put(terms.lastIndex(), entry);
@@ -173,7 +199,6 @@ public final class RaftLog {
     } else {
       gathering.changes.add(new Append(new ArrayList<>(entries)));
     }
-    write();
   }
 
   /** Makes the position the last entry. If the log does not hold it, the log starts over there. */
@@ -198,6 +223,7 @@ public final class RaftLog {
 
   /** Runs a task once every change so far is durable. */
   public void whenDurable(Runnable task) {
+    write();
     if (writing == null) {
       task.run();
     } else {
@@ -205,8 +231,14 @@ public final class RaftLog {
     }
   }
 
-  private void write() {
-    if (writing == null && !gathering.changes.isEmpty()) {
+  /** Starts to write every change so far, as soon as the disk is free. */
+  public void write() {
+    gathering.due = !gathering.changes.isEmpty();
+    writeIfDue();
+  }
+
+  private void writeIfDue() {
+    if (writing == null && gathering.due) {
       Batch batch = gathering;
       batch.lastIndex = terms.lastIndex();
       batch.startNanos = scheduler.nanos();
@@ -258,7 +290,7 @@ public final class RaftLog {
     synced = batch.lastIndex;
     shrinkCache();
     writing = null;
-    write();
+    writeIfDue();
     batch.waiters.forEach(Runnable::run);
     onSynced.run();
   }

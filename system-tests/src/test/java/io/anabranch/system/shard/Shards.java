@@ -180,7 +180,7 @@ final class Shards implements AutoCloseable {
             NodeKind.PRODUCTION_SHARD,
             replicas,
             null,
-            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20),
+            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20, 2),
             StagingLimits.DEFAULT);
     servers.put(
         node,
