@@ -42,6 +42,20 @@ public final class MemoryAccount implements AutoCloseable {
     used += bytes;
   }
 
+  /**
+   * Counts bytes that only buy speed, and returns true, unless all accounts would then hold over a
+   * quarter of their budget.
+   */
+  public boolean addIfSpare(long bytes) {
+    if (RESERVED.addAndGet(bytes) > BUDGET_BYTES / 4) {
+      RESERVED.addAndGet(-bytes);
+      return false;
+    }
+    reserved += bytes;
+    used += bytes;
+    return true;
+  }
+
   /** Counts bytes that cannot be refused. The next {@link #add} must find room for them too. */
   public void addRegardless(long bytes) {
     used += bytes;

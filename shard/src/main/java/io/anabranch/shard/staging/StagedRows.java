@@ -21,14 +21,16 @@ public final class StagedRows {
 
   private final StagedWrites staged;
   private final @Nullable ScratchReader scratch;
+  private final @Nullable KeyFilter filter;
   private final @Nullable Misses misses;
 
   public StagedRows(StagedWrites staged, StoreReader store) {
-    this(staged, store, null);
+    this(staged, store, null, null);
   }
 
-  /** Reads the newest state of a scratch, and reads no key twice that it lacks. */
-  public StagedRows(StagedWrites staged, StoreReader store, @Nullable Misses misses) {
+  /** Reads the newest state of a scratch, but no key that it is known to lack. */
+  public StagedRows(StagedWrites staged, StoreReader store, @Nullable KeyFilter filter, @Nullable Misses misses) {
+    this.filter = filter;
     this.misses = misses;
     this.staged = staged;
     this.scratch = store.scratch(staged.scratch());
@@ -47,7 +49,7 @@ public final class StagedRows {
 
   /** Returns the newest version that is not undone. */
   @Nullable RowVersion latest(Section section, Bytes key) {
-    if (scratch == null || !staged.mayHold(section, key)) {
+    if (scratch == null || !staged.mayHold(section, key) || (filter != null && !filter.mayHold(section, key))) {
       return null;
     }
     Bytes storedKey = section.stored(key);

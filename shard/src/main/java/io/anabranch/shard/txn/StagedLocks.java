@@ -42,6 +42,11 @@ public final class StagedLocks {
     }
   }
 
+  /** Gives back the memory of a term that has ended. */
+  void close() {
+    holders.forEach(holder -> holder.staging().dropFilter());
+  }
+
   int count() {
     return holders.size();
   }
@@ -71,7 +76,7 @@ public final class StagedLocks {
       return false;
     }
     Section section = sectionOf(key);
-    return staged.mayHold(section, key.value())
+    return transaction.staging().mayHold(section, key.value())
         && new StagedRows(staged, store.get()).locks(section, key.value());
   }
 }

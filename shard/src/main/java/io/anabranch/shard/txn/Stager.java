@@ -112,6 +112,7 @@ public final class Stager {
     if (room != null) {
       return room.thenCompose(_ -> moveNow(transaction));
     }
+    transaction.staging().adding(transaction.locks(), transaction.writes());
     return log(transaction, staged, piece.entries())
         .thenRun(() -> {
           transaction.staging().pieceApplied();

@@ -1,5 +1,8 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.shard.staging.Section;
+import io.anabranch.shard.staging.KeyFilter;
+import io.anabranch.base.Bytes;
 import io.anabranch.shard.staging.Misses;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
@@ -13,6 +16,9 @@ public final class Staging {
   private @Nullable CompletableFuture<Void> moving;
 
   private @Nullable Misses misses;
+
+  /** Null unless this leader has staged every piece. */
+  private @Nullable KeyFilter filter;
 
   Staging() {}
 
@@ -31,7 +37,7 @@ public final class Staging {
   /** Reads the transaction's own scratch as it is now. */
   StagedRows rows(StagedWrites staged, StoreReader store) {
     misses = misses == null ? new Misses() : misses;
-    return new StagedRows(staged, store, misses);
+    return new StagedRows(staged, store, filter, misses);
   }
 
   void pieceApplied() {
@@ -40,6 +46,34 @@ public final class Staging {
 
   void describe(@Nullable StagedWrites latest) {
     writes = latest;
+    if (latest == null) {
+      dropFilter();
+    }
+  }
+
+  /** Notes the keys of the locks and writes that the next piece brings. */
+  void adding(HeldLocks locks, WriteSet written) {
+    if (writes == null) {
+      filter = new KeyFilter();
+    }
+    KeyFilter keys = filter;
+    if (keys != null) {
+      locks.stream().forEach(held -> keys.add(StagedLocks.sectionOf(held.key()), held.key().value()));
+      for (WriteSet.Write write : written.inOrderMade()) {
+        keys.add(Section.rows(write.change().table()), write.change().key());
+      }
+    }
+  }
+
+  boolean mayHold(Section section, Bytes key) {
+    return writes != null && writes.mayHold(section, key) && (filter == null || filter.mayHold(section, key));
+  }
+
+  void dropFilter() {
+    if (filter != null) {
+      filter.close();
+      filter = null;
+    }
   }
 
   void moving(@Nullable CompletableFuture<Void> done) {

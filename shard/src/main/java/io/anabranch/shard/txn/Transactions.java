@@ -438,6 +438,7 @@ public final class Transactions {
   }
 
   public void close() {
+    stagedLocks.close();
     for (ShardTransaction transaction : all.values()) {
       ShardTransaction.Running statement = transaction.statement();
       if (statement != null) {
