@@ -128,11 +128,12 @@ final class Codecs {
   }
 
   static <T> Codec from(
-      Class<T> type, BiConsumer<WireOutput, T> writer, Function<WireInput, ?> reader) {
+      BiConsumer<WireOutput, T> writer, Function<WireInput, ?> reader) {
     return new Codec() {
       @Override
+      @SuppressWarnings("unchecked") // The writer checks, and far sooner than Class.cast would.
       public void write(WireOutput out, @Nullable Object value) {
-        writer.accept(out, type.cast(Objects.requireNonNull(value)));
+        writer.accept(out, (T) Objects.requireNonNull(value));
       }
 
       @Override
@@ -144,7 +145,7 @@ final class Codecs {
 
   private static <T> Map.Entry<Class<?>, Codec> scalar(
       Class<T> type, BiConsumer<WireOutput, T> writer, Function<WireInput, T> reader) {
-    return Map.entry(type, from(type, writer, reader));
+    return Map.entry(type, from(writer, reader));
   }
 
   private static Codec create(Class<?> type) {

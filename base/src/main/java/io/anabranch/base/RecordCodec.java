@@ -1,11 +1,7 @@
 package io.anabranch.base;
 
 import com.google.common.base.Suppliers;
-import com.google.common.base.Throwables;
 import com.google.common.collect.MapMaker;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.Objects;
@@ -15,23 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a record as a count of fields and then the fields, leaving off trailing nulls. */
 final class RecordCodec implements Codec {
-  private record Field(String name, MethodHandle getter, Codec codec, boolean nullable) {
-    @Nullable Object of(Object record) {
-      try {
-        return (Object) getter.invokeExact(record);
-      } catch (Throwable failure) {
-        Throwables.throwIfUnchecked(failure);
-        throw new IllegalStateException(failure);
-      }
-    }
-  }
+  private record Field(String name, Codec codec, boolean nullable) {}
 
   /** A record's bytes, and how many levels of nesting they hold. */
   private record Encoding(Bytes bytes, int levels) {}
 
   private final Class<?> type;
   private final @Nullable Map<Object, Encoding> encodings;
-  private final MethodHandle constructor;
+  private final RecordAccess access;
   // Resolved on first use, because a record may contain itself.
   private final Supplier<Field[]> fields = Suppliers.memoize(this::resolveFields);
 
@@ -40,19 +27,7 @@ final class RecordCodec implements Codec {
     // Weak keys are compared by identity.
     encodings =
         type.isAnnotationPresent(EncodedOnce.class) ? new MapMaker().weakKeys().makeMap() : null;
-    Class<?>[] parameters =
-        Stream.of(type.getRecordComponents())
-            .map(RecordComponent::getType)
-            .toArray(Class<?>[]::new);
-    try {
-      constructor =
-          lookup(type)
-              .findConstructor(type, MethodType.methodType(void.class, parameters))
-              .asSpreader(Object[].class, parameters.length)
-              .asType(MethodType.methodType(Object.class, Object[].class));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(e);
-    }
+    access = RecordAccessors.of(type);
   }
 
   @Override
@@ -75,14 +50,15 @@ final class RecordCodec implements Codec {
 
   private void writeFields(WireOutput out, Object record) {
     Field[] all = fields.get();
+    @Nullable Object[] values = access.fields(record);
     int count = all.length;
-    while (count > 0 && all[count - 1].nullable && all[count - 1].of(record) == null) {
+    while (count > 0 && all[count - 1].nullable && values[count - 1] == null) {
       count--;
     }
     out.enter();
     out.unsigned(count);
     for (int i = 0; i < count; i++) {
-      Object field = all[i].of(record);
+      Object field = values[i];
       if (field == null && !all[i].nullable) {
         throw new NullPointerException(type.getName() + "." + all[i].name + " is not @Nullable");
       }
@@ -109,9 +85,8 @@ final class RecordCodec implements Codec {
     }
     in.leave();
     try {
-      return (Object) constructor.invokeExact(values);
-    } catch (Throwable failure) {
-      Throwables.throwIfInstanceOf(failure, Error.class);
+      return access.make(values);
+    } catch (RuntimeException failure) {
       throw new WireException(type.getName() + " refused its fields", failure);
     }
   }
@@ -121,24 +96,11 @@ final class RecordCodec implements Codec {
   }
 
   private Field[] resolveFields() {
-    return Stream.of(type.getRecordComponents()).map(this::field).toArray(Field[]::new);
+    return Stream.of(type.getRecordComponents()).map(RecordCodec::field).toArray(Field[]::new);
   }
 
-  private Field field(RecordComponent component) {
-    try {
-      MethodHandle getter =
-          lookup(type)
-              .findGetter(type, component.getName(), component.getType())
-              .asType(MethodType.genericMethodType(1));
-      var declared = component.getAnnotatedType();
-      return new Field(
-          component.getName(), getter, Codecs.of(declared), Codecs.isNullable(declared));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException(e);
-    }
-  }
-
-  private static MethodHandles.Lookup lookup(Class<?> type) throws IllegalAccessException {
-    return MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+  private static Field field(RecordComponent component) {
+    var declared = component.getAnnotatedType();
+    return new Field(component.getName(), Codecs.of(declared), Codecs.isNullable(declared));
   }
 }

@@ -21,14 +21,12 @@ final class TaggedCodecs {
             type,
             List.of((Object[]) type.getEnumConstants()),
             constant -> fieldOf((Enum<?>) constant));
-    return Codecs.from(Object.class, tags::write, tags::read);
+    return Codecs.<Object>from(tags::write, tags::read);
   }
 
   static Codec ofSealed(Class<?> type) {
     var tags = new Tags<Class<?>>(type, leaves(type).distinct().toList(), leaf -> leaf);
-    return Codecs.from(
-        Object.class,
-        (out, value) -> {
+    return Codecs.<Object>from((out, value) -> {
           Class<?> leaf =
               value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
           tags.write(out, leaf);

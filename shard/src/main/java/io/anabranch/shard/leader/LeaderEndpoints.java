@@ -345,6 +345,9 @@ public final class LeaderEndpoints {
                       answer.completeExceptionally(
                           new CallException.NotLeader(shard.raft().status().leader()));
                     } else {
+                      if (isBrief(request)) {
+                        present.transactions.stager().noteSmallRequest();
+                      }
                       present.serve(
                           () -> {
                             requireNoOutage(request);

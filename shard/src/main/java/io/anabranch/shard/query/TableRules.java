@@ -1,5 +1,6 @@
 package io.anabranch.shard.query;
 
+import java.util.NoSuchElementException;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
@@ -167,10 +168,12 @@ public final class TableRules {
   }
 
   private Encoder encoder(IndexId id) {
-    return encoders.stream()
-        .filter(encoder -> encoder.index().id().equals(id))
-        .findFirst()
-        .orElseThrow();
+    for (Encoder encoder : encoders) {
+      if (encoder.index().id().equals(id)) {
+        return encoder;
+      }
+    }
+    throw new NoSuchElementException(table.name() + " has no index " + id);
   }
 
   /** A branch may show a misfit whose index expression fails. It has no entry, but can be fixed. */

@@ -1,9 +1,11 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.shard.term.StagingLimits;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -14,12 +16,32 @@ final class BulkLane {
   /** With two, one is applied while the other is replicated. */
   private static final int AT_ONCE = 2;
 
-  private final Executor later;
+  /** With no other request for so long, nobody is likely to wait behind a larger slice. */
+  private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** That saves three Raft rounds in four, for which the loop would stand idle. */
+  private static final int TIMES_LARGER_IF_QUIET = 4;
+
+  private final Term term;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private int running;
+  private long lastSmallRequestNanos;
 
-  BulkLane(Executor later) {
-    this.later = later;
+  BulkLane(Term term) {
+    this.term = term;
+    lastSmallRequestNanos = term.nanos();
+  }
+
+  void noteSmallRequest() {
+    lastSmallRequestNanos = term.nanos();
+  }
+
+  /** Returns the size of the next piece or slice, in the units of {@link StagingLimits}. */
+  int sliceCost() {
+    StagingLimits limits = term.shard().stagingLimits();
+    return term.nanos() - lastSmallRequestNanos < QUIET_NANOS
+        ? limits.sliceCost()
+        : Math.min(limits.commitCost(), TIMES_LARGER_IF_QUIET * limits.sliceCost());
   }
 
   /** Starts the work in a task of its own, once its turn has come. */
@@ -37,7 +59,7 @@ final class BulkLane {
   private void advance() {
     while (running < AT_ONCE && !waiting.isEmpty()) {
       running++;
-      later.execute(waiting.remove());
+      term.later(waiting.remove());
     }
   }
 }

@@ -90,7 +90,7 @@ public final class Drains {
     Database database = term.shard().role().database(staged.database());
     int trees =
         database == null ? 1 : staged.tables().stream().mapToInt(database::rowCost).max().orElse(1);
-    int cost = term.shard().stagingLimits().sliceCost();
+    int cost = lane.sliceCost();
     return new ShardCommand.Drain(
         id,
         Math.max(1, cost / trees),

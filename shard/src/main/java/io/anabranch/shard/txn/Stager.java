@@ -42,8 +42,13 @@ public final class Stager {
     this.locks = locks;
     this.stagedLocks = stagedLocks;
     this.compiler = compiler;
-    this.lane = new BulkLane(term::later);
+    this.lane = new BulkLane(term);
     this.drains = new Drains(term, lane);
+  }
+
+  /** Says that somebody wants a quick answer, so that pieces and slices stay small for a while. */
+  public void noteSmallRequest() {
+    lane.noteSmallRequest();
   }
 
   public Drains drains() {
@@ -53,8 +58,9 @@ public final class Stager {
   /** Between two rows, starts a move if one is due. It fails if the transaction passes a limit. */
   public @Nullable CompletableFuture<Void> moveIfDue(ShardTransaction transaction) {
     StagingLimits limits = term.shard().stagingLimits();
-    long most = transaction.staging().writes() == null ? limits.commitCost() : limits.sliceCost();
-    return transaction.writes().cost() < most && transaction.locks().cost() < most
+    long cost = Math.max(transaction.writes().cost(), transaction.locks().cost());
+    boolean small = transaction.staging().writes() == null;
+    return cost < (small ? limits.commitCost() : lane.sliceCost())
         ? null
         : move(transaction, Objects.requireNonNullElse(drains.pause(), NOTHING));
   }

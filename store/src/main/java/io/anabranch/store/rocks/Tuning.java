@@ -68,14 +68,19 @@ public final class Tuning implements AutoCloseable {
    * its sequence numbers. For the change log that is all its bytes, for nothing.
    */
   private static ColumnFamilyOptions neverRewritten() {
+    return option("bottommost_file_compaction_delay", Long.toString(TimeUnit.DAYS.toSeconds(3650)));
+  }
+
+  /** Returns the defaults, but for an option that has no setter in Java. */
+  private static ColumnFamilyOptions option(String name, String value) {
     var properties = new Properties();
-    properties.setProperty(
-        "bottommost_file_compaction_delay", Long.toString(TimeUnit.DAYS.toSeconds(3650)));
+    properties.setProperty(name, value);
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
   }
 
   private ColumnFamilyOptions family(BlockBasedTableConfig table) {
-    return family(new ColumnFamilyOptions(), table);
+    // Each space then remembers where its last key went, which is where a batch's next one goes.
+    return family(option("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + Space.PREFIX_BYTES), table);
   }
 
   private ColumnFamilyOptions family(ColumnFamilyOptions base, BlockBasedTableConfig table) {
