@@ -1,5 +1,6 @@
 package io.anabranch.node;
 
+import io.anabranch.node.warm.GatewayRehearsal;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.gateway.Gateway;
@@ -16,6 +17,10 @@ record GatewayService(Gateway gateway) implements Service {
     // So that neither a client's first statement nor a failover waits for a handshake.
     node.keepConnectedToShards(Lane.FOREGROUND);
     node.keepConnectedToShards(Lane.CONTROL);
+    // As on shard nodes, a cluster without replicas promises nothing of a restart.
+    if (config.cluster() == Cluster.PRODUCTION && node.topology().production().getFirst().size() > 1) {
+      GatewayRehearsal.run(node.clientTls(), node.folder().scratch());
+    }
     var settings =
         new Gateway.Settings(
             config.listenAddress(config.clientPort()),

@@ -1,0 +1,111 @@
+package io.anabranch.node.warm;
+
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.gateway.Gateway;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Metrics;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs statements through a throwaway gateway before the real one listens. Its first clients would
+ * otherwise queue while their code is linked and interpreted.
+ */
+public final class GatewayRehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayRehearsal.class);
+
+  /** The JVM first compiles a method after 200 calls. */
+  private static final int ROUNDS = 200;
+
+  private static final String USER = "rehearsal";
+  private static final NodeId SHARD = new NodeId("rehearsal-shard");
+  private static final String TABLE =
+      """
+      CREATE TABLE t (id bigint, line int, amount int NOT NULL, memo varchar(64), at timestamp,
+        PRIMARY KEY (id, line));
+      CREATE INDEX ON t (id, memo)\
+      """;
+  private static final List<String> STATEMENTS =
+      List.of(
+          "INSERT INTO t VALUES (?, 1, 100, 'memo', now())",
+          "UPDATE t SET amount = amount + 1, memo = 'paid' WHERE id = ? AND line = 1",
+          "SELECT amount, memo FROM t WHERE id = ? AND line = 1");
+
+  private GatewayRehearsal() {}
+
+  /** Blocks. A failure costs only speed. */
+  public static void run(@Nullable SSLContext tls, Path scratch) {
+    try {
+      play(tls, scratch);
+    } catch (SQLException | RuntimeException e) {
+      LOG.warn("Could not rehearse serving clients", e);
+    }
+  }
+
+  /** Returns the number of rows that its client was told of. */
+  static long play(@Nullable SSLContext tls, Path scratch) throws SQLException {
+    List<Meter> earlier = Metrics.globalRegistry.getMeters();
+    var scheduler = new SystemScheduler();
+    String password = UUID.randomUUID().toString();
+    List<List<NodeId>> shards = List.of(List.of(SHARD));
+    var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
+    try (var network = new MemoryNetwork(scheduler)) {
+      EmptyShard.serve(network.join(SHARD, NodeKind.PRODUCTION_SHARD), TABLE, USER, password);
+      try (Gateway gateway =
+              Gateway.start(
+                  new Gateway.Settings(address, tls, false, scratch),
+                  new Topology(shards, shards, List.of(SHARD)),
+                  network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
+                  scheduler);
+          Connection client = connect(gateway.port(), tls != null, password)) {
+        return send(client);
+      }
+    } finally {
+      scheduler.shutDown();
+      // The real gateway's metrics have the same names, and must start from nothing.
+      Metrics.globalRegistry.getMeters().stream()
+          .filter(meter -> !earlier.contains(meter))
+          .forEach(Metrics.globalRegistry::remove);
+    }
+  }
+
+  private static Connection connect(int port, boolean tls, String password) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/production?socketTimeout=30&sslmode=%s"
+            .formatted(port, tls ? "require" : "disable"),
+        USER,
+        password);
+  }
+
+  /** The driver parses a statement anew for its first few runs, and then prepares it. */
+  private static long send(Connection client) throws SQLException {
+    long rows = 0;
+    for (String sql : STATEMENTS) {
+      try (PreparedStatement prepared = client.prepareStatement(sql);
+          Statement plain = client.createStatement()) {
+        plain.execute(sql.replace("?", "0"));
+        for (int round = 0; round < ROUNDS; round++) {
+          prepared.setLong(1, round);
+          rows += prepared.execute() ? 0 : prepared.getUpdateCount();
+        }
+      }
+    }
+    return rows;
+  }
+}
