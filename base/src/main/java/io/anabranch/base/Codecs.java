@@ -127,8 +127,7 @@ final class Codecs {
     return new IllegalArgumentException("Wire cannot encode " + type);
   }
 
-  static <T> Codec from(
-      BiConsumer<WireOutput, T> writer, Function<WireInput, ?> reader) {
+  static <T> Codec from(BiConsumer<WireOutput, T> writer, Function<WireInput, ?> reader) {
     return new Codec() {
       @Override
       @SuppressWarnings("unchecked") // The writer checks, and far sooner than Class.cast would.

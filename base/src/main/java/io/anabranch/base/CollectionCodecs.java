@@ -28,31 +28,37 @@ final class CollectionCodecs {
   static Codec of(Class<?> type, List<Codec> arguments) {
     Codec first = arguments.getFirst();
     if (type == List.class) {
-      return Codecs.<Collection<?>>from((out, items) -> writeInOrder(out, items, first),
+      return Codecs.<Collection<?>>from(
+          (out, items) -> writeInOrder(out, items, first),
           in -> Collections.unmodifiableList(read(in, first)));
     }
     if (type == Set.class || type == SequencedSet.class) {
-      return Codecs.<Collection<?>>from((out, items) -> write(out, items, first, type == SequencedSet.class),
+      return Codecs.<Collection<?>>from(
+          (out, items) -> write(out, items, first, type == SequencedSet.class),
           in -> Collections.unmodifiableSequencedSet(new LinkedHashSet<>(read(in, first))));
     }
     if (type == SortedSet.class || type == NavigableSet.class) {
-      return Codecs.<Collection<?>>from((out, items) -> writeInOrder(out, items, first),
+      return Codecs.<Collection<?>>from(
+          (out, items) -> writeInOrder(out, items, first),
           in -> Collections.unmodifiableNavigableSet(new TreeSet<>(read(in, first))));
     }
     Codec entry = entryCodec(first, arguments.getLast());
     if (type == Map.class || type == SequencedMap.class) {
-      return Codecs.<Map<?, ?>>from((out, map) -> write(out, map.entrySet(), entry, type == SequencedMap.class),
+      return Codecs.<Map<?, ?>>from(
+          (out, map) -> write(out, map.entrySet(), entry, type == SequencedMap.class),
           in -> Collections.unmodifiableSequencedMap(fill(new LinkedHashMap<>(), in, entry)));
     }
     if (type == SortedMap.class || type == NavigableMap.class) {
-      return Codecs.<Map<?, ?>>from((out, map) -> writeInOrder(out, map.entrySet(), entry),
+      return Codecs.<Map<?, ?>>from(
+          (out, map) -> writeInOrder(out, map.entrySet(), entry),
           in -> Collections.unmodifiableNavigableMap(fill(new TreeMap<>(), in, entry)));
     }
     throw Codecs.unsupported(type);
   }
 
   private static Codec entryCodec(Codec key, Codec value) {
-    return Codecs.<Map.Entry<?, ?>>from((out, entry) -> {
+    return Codecs.<Map.Entry<?, ?>>from(
+        (out, entry) -> {
           key.write(out, entry.getKey());
           value.write(out, entry.getValue());
         },

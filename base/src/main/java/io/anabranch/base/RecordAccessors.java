@@ -39,7 +39,9 @@ final class RecordAccessors {
                             MTD_void,
                             ACC_PUBLIC,
                             code ->
-                                code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
+                                code.aload(0)
+                                    .invokespecial(CD_Object, INIT_NAME, MTD_void)
+                                    .return_())
                         .withMethodBody(
                             "fields",
                             MethodTypeDesc.of(OBJECTS, CD_Object),
@@ -62,7 +64,8 @@ final class RecordAccessors {
     }
   }
 
-  private static void writeFields(CodeBuilder code, ClassDesc record, RecordComponent[] components) {
+  private static void writeFields(
+      CodeBuilder code, ClassDesc record, RecordComponent[] components) {
     code.aload(1).checkcast(record).astore(1);
     code.loadConstant(components.length).anewarray(CD_Object);
     for (int i = 0; i < components.length; i++) {

@@ -26,7 +26,8 @@ final class TaggedCodecs {
 
   static Codec ofSealed(Class<?> type) {
     var tags = new Tags<Class<?>>(type, leaves(type).distinct().toList(), leaf -> leaf);
-    return Codecs.<Object>from((out, value) -> {
+    return Codecs.<Object>from(
+        (out, value) -> {
           Class<?> leaf =
               value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
           tags.write(out, leaf);

@@ -1,10 +1,10 @@
 package io.anabranch.node;
 
-import io.anabranch.node.warm.GatewayRehearsal;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.gateway.Gateway;
 import io.anabranch.net.Lane;
+import io.anabranch.node.warm.GatewayRehearsal;
 import io.anabranch.raft.RaftGroup;
 import java.util.Map;
 import java.util.Optional;
@@ -18,7 +18,8 @@ record GatewayService(Gateway gateway) implements Service {
     node.keepConnectedToShards(Lane.FOREGROUND);
     node.keepConnectedToShards(Lane.CONTROL);
     // As on shard nodes, a cluster without replicas promises nothing of a restart.
-    if (config.cluster() == Cluster.PRODUCTION && node.topology().production().getFirst().size() > 1) {
+    if (config.cluster() == Cluster.PRODUCTION
+        && node.topology().production().getFirst().size() > 1) {
       GatewayRehearsal.run(node.clientTls(), node.folder().scratch());
     }
     var settings =

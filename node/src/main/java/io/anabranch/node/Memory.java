@@ -80,6 +80,8 @@ public final class Memory {
     if (node.cluster() == Cluster.PRODUCTION) {
       // Writes wait for a collection that has to get its pages from the system first.
       options.addAll(List.of("-Xms" + softHeap + "m", "-XX:+AlwaysPreTouch"));
+      // It keeps those pages, so collecting the whole heap ahead of need would only stall writes.
+      options.add("-XX:-ZProactive");
     } else if (node.role() != NodeRole.CATALOG) {
       options.add("-Xms" + Math.min(softHeap, 128) + "m");
     }

@@ -82,7 +82,8 @@ final class Following {
     boolean matches = previous.index() < log.terms().baseIndex() || log.terms().contains(previous);
     beyondLog = !matches && message.oldest();
     if (!matches) {
-      replica.answer(leader, new Rejected(message.term(), message.serial(), hint(previous.index())));
+      replica.answer(
+          leader, new Rejected(message.term(), message.serial(), hint(previous.index())));
       return;
     }
     boolean written = store(previous.index(), message.entries());

@@ -11,6 +11,8 @@ package io.anabranch.raft;
  * @param timesInStep how often in a row followers must have answered together before their leader
  *     syncs its own log less often. With 128, under 0.3% of commits can meet a late follower.
  */
-public record RaftTuning(int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes, int timesInStep) {
-  public static final RaftTuning DEFAULT = new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20, 128);
+public record RaftTuning(
+    int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes, int timesInStep) {
+  public static final RaftTuning DEFAULT =
+      new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20, 128);
 }

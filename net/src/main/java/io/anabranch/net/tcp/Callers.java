@@ -1,14 +1,14 @@
 package io.anabranch.net.tcp;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.anabranch.net.Lane;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.netty.channel.Channel;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The connections that other nodes have open to this one. Any thread may use it. */
 final class Callers {

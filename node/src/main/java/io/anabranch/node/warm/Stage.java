@@ -43,7 +43,8 @@ final class Stage implements java.io.Closeable {
       List.of(
           List.of(new NodeId("rehearsal-1"), new NodeId("rehearsal-2")),
           List.of(new NodeId("rehearsal-3")));
-  private static final RaftTuning SMALL_LOG = new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20, 2);
+  private static final RaftTuning SMALL_LOG =
+      new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20, 2);
 
   private final Path folder;
   private final SystemScheduler scheduler = new SystemScheduler();

@@ -1,6 +1,5 @@
 package io.anabranch.shard.query;
 
-import java.util.NoSuchElementException;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
@@ -23,6 +22,7 @@ import io.anabranch.model.schema.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -29,7 +29,8 @@ public final class StagedRows {
   }
 
   /** Reads the newest state of a scratch, but no key that it is known to lack. */
-  public StagedRows(StagedWrites staged, StoreReader store, @Nullable KeyFilter filter, @Nullable Misses misses) {
+  public StagedRows(
+      StagedWrites staged, StoreReader store, @Nullable KeyFilter filter, @Nullable Misses misses) {
     this.filter = filter;
     this.misses = misses;
     this.staged = staged;
@@ -49,7 +50,9 @@ public final class StagedRows {
 
   /** Returns the newest version that is not undone. */
   @Nullable RowVersion latest(Section section, Bytes key) {
-    if (scratch == null || !staged.mayHold(section, key) || (filter != null && !filter.mayHold(section, key))) {
+    if (scratch == null
+        || !staged.mayHold(section, key)
+        || (filter != null && !filter.mayHold(section, key))) {
       return null;
     }
     Bytes storedKey = section.stored(key);

@@ -5,7 +5,8 @@ package io.anabranch.shard.term;
  * one more for each 256 bytes; a lock costs one. A unit takes a microsecond or two to apply.
  *
  * @param commitCost a transaction that costs more is staged
- * @param sliceCost the size of each later piece that is staged, and of each slice that is drained, while the shard has other work
+ * @param sliceCost the size of each later piece that is staged, and of each slice that is drained,
+ *     while the shard has other work
  */
 public record StagingLimits(int commitCost, int sliceCost) {
   public static final StagingLimits DEFAULT = new StagingLimits(16_384, 2_048);

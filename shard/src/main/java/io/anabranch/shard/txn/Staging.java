@@ -1,9 +1,9 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.shard.staging.Section;
-import io.anabranch.shard.staging.KeyFilter;
 import io.anabranch.base.Bytes;
+import io.anabranch.shard.staging.KeyFilter;
 import io.anabranch.shard.staging.Misses;
+import io.anabranch.shard.staging.Section;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.StoreReader;
@@ -58,7 +58,8 @@ public final class Staging {
     }
     KeyFilter keys = filter;
     if (keys != null) {
-      locks.stream().forEach(held -> keys.add(StagedLocks.sectionOf(held.key()), held.key().value()));
+      locks.stream()
+          .forEach(held -> keys.add(StagedLocks.sectionOf(held.key()), held.key().value()));
       for (WriteSet.Write write : written.inOrderMade()) {
         keys.add(Section.rows(write.change().table()), write.change().key());
       }
@@ -66,7 +67,9 @@ public final class Staging {
   }
 
   boolean mayHold(Section section, Bytes key) {
-    return writes != null && writes.mayHold(section, key) && (filter == null || filter.mayHold(section, key));
+    return writes != null
+        && writes.mayHold(section, key)
+        && (filter == null || filter.mayHold(section, key));
   }
 
   void dropFilter() {

@@ -33,7 +33,8 @@ final class Machine {
     void start(Machine machine, SimulatedProcess process, Transport transport);
   }
 
-  private static final RaftTuning SMALL_LOG = new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10, 2);
+  private static final RaftTuning SMALL_LOG =
+      new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10, 2);
 
   final NodeId id;
   final NodeKind kind;

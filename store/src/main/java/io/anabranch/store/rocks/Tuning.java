@@ -80,7 +80,11 @@ public final class Tuning implements AutoCloseable {
 
   private ColumnFamilyOptions family(BlockBasedTableConfig table) {
     // Each space then remembers where its last key went, which is where a batch's next one goes.
-    return family(option("memtable_insert_with_hint_prefix_extractor", "rocksdb.FixedPrefix." + Space.PREFIX_BYTES), table);
+    return family(
+        option(
+            "memtable_insert_with_hint_prefix_extractor",
+            "rocksdb.FixedPrefix." + Space.PREFIX_BYTES),
+        table);
   }
 
   private ColumnFamilyOptions family(ColumnFamilyOptions base, BlockBasedTableConfig table) {
