@@ -53,3 +53,9 @@ conflicts, misfits, reports. So schemas are real, but a name is unique across th
 
 Holding arrays as text was enough for psql and JDBC. Other drivers decode by type: psycopg turns `name[]` into a list, and Sequelize relies on node-postgres leaving `name[]` a string
 while it parses `text[]`. So a gateway value now carries the type that clients are told, through subqueries and aggregates. Shards and stored data know nothing of it.
+
+## Newer versions
+
+Debian's Django and SQLAlchemy are years old, so we also ran the newest once. SQLAlchemy 2.1 needed `pg_opclass`, and a JSON value's type to survive a `CASE`. Django 6.0 passed our project,
+and would have failed any real one: it fills `django_content_type` through `unnest` as soon as an application has two models. We found that only with a longer migration.
+Drizzle's introspection needed `LATERAL` and `DISTINCT ON`.

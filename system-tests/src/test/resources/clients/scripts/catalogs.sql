@@ -32,3 +32,13 @@ SELECT s.relname, s.relkind, d.refobjsubid, d.deptype, q.seqstart, q.seqmax FROM
 SELECT sequencename, data_type, max_value FROM pg_sequences WHERE sequencename LIKE 'Described%' ORDER BY 1;
 CREATE INDEX ON "Described" (label varchar_pattern_ops DESC);
 SELECT indexname FROM pg_indexes WHERE tablename = 'Described' ORDER BY 1;
+-- What SQLAlchemy 2 and Drizzle's introspection add.
+SELECT k.n, opcname FROM pg_index i CROSS JOIN LATERAL (SELECT unnest(i.indclass), generate_subscripts(i.indclass, 1)) k (class, n) JOIN pg_opclass c ON c.oid = k.class WHERE indexrelid = 'described_at'::regclass ORDER BY 1;
+SELECT c.relname, a.attname FROM pg_class c LEFT JOIN LATERAL (SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attnum > 2 ORDER BY attnum LIMIT 2) a ON true WHERE c.relname IN ('Described', 'described_at') ORDER BY 1, 2;
+SELECT '"Described"'::regclass, 'is ' || 'int4'::regtype, EXISTS (SELECT FROM pg_class WHERE false);
+SELECT attname FROM pg_attribute WHERE attrelid = '"Described"'::regclass AND atttypid = ANY ('{int,int8}'::regtype[]) ORDER BY 1;
+SELECT schemaname, indexrelname FROM pg_stat_user_indexes WHERE relname = 'Described' ORDER BY 2;
+ALTER TABLE "Described" ALTER id TYPE bigint;
+ALTER SEQUENCE "Described_id_seq" AS bigint;
+ALTER SEQUENCE missing_seq AS bigint;
+SELECT max_value FROM pg_sequences WHERE sequencename = 'Described_id_seq';

@@ -53,3 +53,11 @@ SELECT k FROM noticed WHERE k = ANY('{1, 3, NULL}') AND k <> ALL(ARRAY[2, 3]) AN
 SELECT pg_size_pretty(n) FROM (VALUES (10239::bigint), (10240), (-10752), (10485247), (10485248), (9223372036854775807)) sizes (n);
 SELECT 1 = ANY('{1,2}'), 3 <> ALL(ARRAY[1, NULL]), 2 > ANY('{}'::int[]);
 SELECT 1 FROM pg_class WHERE relname = ANY('{"a" b}');
+SELECT DISTINCT ON (a) a, b FROM q ORDER BY a DESC, n DESC LIMIT 3 OFFSET 1;
+SELECT DISTINCT ON (t, ok) b FROM q ORDER BY ok, t, b;
+SELECT DISTINCT ON (1) lower(t) FROM q;
+SELECT DISTINCT ON (count(*)) count(*), a FROM q GROUP BY a ORDER BY count(*), a;
+SELECT DISTINCT ON (g % 3) g FROM generate_series(1, 9) g ORDER BY g % 3, g DESC;
+SELECT DISTINCT ON (a) a FROM q ORDER BY b;
+SELECT * FROM unnest(('{a,NULL,"b c"}')::varchar[], (ARRAY[1, 2])::bigint[], '{}'::date[]) WITH ORDINALITY;
+SELECT unnest(ARRAY[1, 2.5]) * 2;

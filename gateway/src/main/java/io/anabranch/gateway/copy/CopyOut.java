@@ -62,6 +62,7 @@ public final class CopyOut {
     return new Query(
         List.of(),
         false,
+        List.of(),
         outputs,
         new Query.FromTable(copy.table(), copy.table().name()),
         null,

@@ -43,14 +43,18 @@ public sealed interface CatalogType {
     public static final Array SMALLINTS = new Array(Type.SMALLINT, null, false);
     public static final Array INT2VECTOR = new Array(Type.SMALLINT, null, true);
 
+    public static final Array OIDVECTOR = new Array(Type.INTEGER, null, true);
+
     public int elementOid() {
-      return elementCatalogType == null ? element.oid() : elementCatalogType.oid();
+      return equals(OIDVECTOR)
+          ? 26
+          : elementCatalogType == null ? element.oid() : elementCatalogType.oid();
     }
 
     @Override
     public int oid() {
       if (vector) {
-        return 22;
+        return element.equals(Type.SMALLINT) ? 22 : 30;
       }
       return elementCatalogType == null
           ? arrayOid(element.kind())

@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +26,7 @@ public final class Slots {
   }
 
   private final List<@Nullable Computation> computations;
-  private final Map<Expr, CatalogType> catalogTypes = new HashMap<>();
+  private final Map<Expr.Parameter, CatalogType> catalogTypes = new HashMap<>();
   private final int parameterCount;
 
   public Slots(int parameterCount) {
@@ -52,8 +54,29 @@ public final class Slots {
     return slot;
   }
 
+  /** Returns the type of a slot's text, or the one that all results of a CASE or COALESCE share. */
   public @Nullable CatalogType catalogType(Expr value) {
-    return catalogTypes.get(value);
+    return switch (value) {
+      case Expr.Parameter slot -> catalogTypes.get(slot);
+      case Expr.Case choice ->
+          shared(
+              Stream.concat(
+                  choice.branches().stream().map(Expr.When::result),
+                  Stream.of(choice.otherwise())));
+      case Expr.Coalesce coalesce -> shared(coalesce.operands().stream());
+      default -> null;
+    };
+  }
+
+  private @Nullable CatalogType shared(Stream<Expr> results) {
+    List<Optional<CatalogType>> types =
+        results
+            .filter(
+                result -> !(result instanceof Expr.Constant constant && constant.value() == null))
+            .map(result -> Optional.ofNullable(catalogType(result)))
+            .distinct()
+            .toList();
+    return types.size() == 1 ? types.getFirst().orElse(null) : null;
   }
 
   /** Marks a client's parameter as an array, which only {@link Execution#array} may read. */

@@ -70,6 +70,7 @@ final class Literals {
           new Query(
               query.with(),
               query.distinct(),
+              query.distinctOn(),
               query.outputs(),
               table,
               condition(table, query.where()),

@@ -8,10 +8,12 @@ import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement and its newest plan, which every session of one database may use. */
@@ -154,12 +158,15 @@ final class SharedStatement {
           case Copy.TableOut copy -> CopyOut.query(copy, schema);
           default -> statement();
         };
+    // A plan that sessions share must not keep this one alive.
+    Function<RelationName, Optional<Table>> newTables =
+        session.work().hasDdl() ? session.work()::newTable : _ -> Optional.empty();
     return Planner.plan(
         toPlan,
         declaredTypes,
         arrayCapacities,
         session.work().withOwnTypes(schema),
-        session.work()::newTable,
+        newTables,
         session.services().cluster().shardCount());
   }
 }

@@ -41,6 +41,21 @@ final class PgCatalog {
           .put("pg_enum", labels())
           .put("pg_description", Descriptions.table())
           .putAll(SequenceCatalogs.TABLES)
+          .put("pg_opclass", OperatorClasses.table())
+          .put(
+              "pg_user",
+              new SystemTable<>(catalog -> List.of(catalog.session.user()))
+                  .name("usename", name -> name)
+                  .fixed("usesysid", Oids.OWNER)
+                  .fixed("usecreatedb usesuper", false))
+          .put(
+              "pg_stat_user_indexes",
+              new SystemTable<>(Catalog::keys)
+                  .number("relid", key -> Oids.of(key.table().id()))
+                  .number("indexrelid", Catalog.Key::oid)
+                  .name("schemaname", key -> key.table().schemaName())
+                  .name("relname", key -> key.table().name())
+                  .name("indexrelname", key -> key.index().name()))
           .put(
               "pg_statio_all_tables",
               new SystemTable<>(Catalog::tables)
@@ -165,6 +180,13 @@ final class PgCatalog {
             "indkey",
             CatalogType.Array.INT2VECTOR,
             key -> vector(key.attributes().stream().map(key::columnNumber)))
+        .text(
+            "indclass",
+            CatalogType.Array.OIDVECTOR,
+            key ->
+                vector(
+                    key.index().parts().stream()
+                        .map(part -> OperatorClasses.oid(part.value().type()))))
         .text("indexprs", PgCatalog::indexExpressions)
         .text(
             "indoption",
@@ -328,12 +350,17 @@ final class PgCatalog {
         .put(
             "pg_publication_rel",
             SystemTable.empty().fixed("prpubid prrelid", 0).nulls("prqual prattrs"))
+        .put(
+            "pg_policies",
+            SystemTable.empty()
+                .nulls("schemaname tablename policyname permissive roles cmd qual with_check"))
         .put("pg_range", SystemTable.empty().fixed("rngtypid rngsubtype", 0))
         .put(
             "pg_statistic_ext",
             SystemTable.empty()
                 .fixed("oid stxrelid stxnamespace stxstattarget", 0)
                 .nulls("stxname stxkind"))
+        .put("pg_tablespace", SystemTable.empty().fixed("oid", 0).nulls("spcname"))
         .put("pg_trigger", SystemTable.empty().fixed("oid tgrelid", 0).nulls("tgname"))
         .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
         .buildOrThrow();

@@ -210,7 +210,12 @@ public final class SystemFunctions {
   private static void defineCatalogFunctions() {
     define("pg_get_userbyid", TEXT, List.of(BIGINT), 1, call -> call.session().user());
     define("pg_encoding_to_char", TEXT, List.of(BIGINT), 1, _ -> "UTF8");
-    define("pg_type_is_visible pg_function_is_visible", BOOLEAN, List.of(BIGINT), 1, _ -> true);
+    define(
+        "pg_type_is_visible pg_function_is_visible pg_collation_is_visible",
+        BOOLEAN,
+        List.of(BIGINT),
+        1,
+        _ -> true);
     define(
         "pg_table_is_visible",
         BOOLEAN,

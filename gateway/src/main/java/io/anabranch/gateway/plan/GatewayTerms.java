@@ -62,6 +62,10 @@ final class GatewayTerms {
     return switch (term) {
       case Term.Call call -> call(call);
       case Term.Cast cast -> cast(cast);
+      case Term.Operator(String symbol, List<Term> operands)
+          when symbol.equals("||") && operands.stream().anyMatch(GatewayTerms::isObject) ->
+          binder.bind(
+              new Term.Operator(symbol, operands.stream().map(GatewayTerms::shown).toList()));
       case Term.Subquery subquery -> subquery(subquery);
       case Term.Quantified quantified -> {
         Expr overParameter = names.planning.arrays.bind(quantified, binder);
@@ -85,6 +89,17 @@ final class GatewayTerms {
     };
   }
 
+  /** Returns the term as it prints: a cast to regclass or the like shows the object's name. */
+  static Term shown(Term term) {
+    return isObject(term) ? new Term.Cast(term, new TypeName("text", List.of(), false)) : term;
+  }
+
+  private static boolean isObject(Term term) {
+    return term instanceof Term.Cast(_, TypeName type)
+        && OBJECT_TYPES.contains(type.name())
+        && !type.array();
+  }
+
   static CatalogType arrayOf(Type element, @Nullable CatalogType shownAs) {
     if (shownAs instanceof CatalogType.Array) {
       throw SqlException.unsupported("an array of several dimensions");
@@ -92,7 +107,7 @@ final class GatewayTerms {
     return new CatalogType.Array(element.unlimited(), shownAs, false);
   }
 
-  private static boolean isWrittenOut(Term array) {
+  static boolean isWrittenOut(Term array) {
     return array instanceof Term.Cast cast
         ? cast.type().array() && isWrittenOut(cast.operand())
         : array instanceof Term.Text
@@ -186,9 +201,7 @@ final class GatewayTerms {
 
   /** Returns whether the cast turns an object's name into its number. */
   private boolean findsObject(Term.Cast cast) {
-    return OBJECT_TYPES.contains(cast.type().name())
-        && !cast.type().array()
-        && !isNumber(cast.operand());
+    return isObject(cast) && !isNumber(cast.operand());
   }
 
   private boolean isNumber(Term term) {

@@ -126,9 +126,10 @@ final class Joins {
     switch (source) {
       case Query.Join join -> join(join, optional || !using.isEmpty());
       case Query.FromTable table -> add(table(table.name()), table.alias(), false, optional, using);
-      case Query.FromQuery query -> add(subquery(query), query.alias(), false, optional, using);
+      case Query.FromQuery query ->
+          add(subquery(query), query.alias(), query.lateral(), optional, using);
       case Query.FromValues values ->
-          add(values(values.rows()), "*VALUES*", false, optional, using);
+          add(values(values.rows(), names.binder()), "*VALUES*", false, optional, using);
       case Query.FromFunction function -> {
         names.planning.readsCatalogs |= function.call().name().startsWith("pg_");
         add(SetFunctions.plan(function, names), function.alias(), true, optional, using);
@@ -183,14 +184,13 @@ final class Joins {
   private QueryPlan subquery(Query.FromQuery source) {
     names.rangesRead.clear();
     QueryPlan plan = QueryPlanner.plan(source.query(), names.inner(), List.of());
-    if (!names.rangesRead.isEmpty()) {
-      throw SqlException.unsupported("LATERAL");
+    if (!source.lateral() && !names.rangesRead.isEmpty()) {
+      throw SqlException.unsupported("reading an earlier item of FROM without LATERAL");
     }
     return plan.renamed(source.columnAliases());
   }
 
-  private QueryPlan values(List<List<Term>> rows) {
-    Binder binder = names.binder();
+  static QueryPlan values(List<List<Term>> rows, Binder binder) {
     List<ResultColumn> columns =
         IntStream.range(0, rows.getFirst().size())
             .mapToObj(i ->

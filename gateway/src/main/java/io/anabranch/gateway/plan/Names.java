@@ -64,6 +64,10 @@ final class Names implements Scope {
     return correlated;
   }
 
+  boolean isOutermost() {
+    return outer == null;
+  }
+
   List<Range> ranges() {
     return ranges;
   }

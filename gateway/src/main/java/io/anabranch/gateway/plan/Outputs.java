@@ -26,7 +26,10 @@ final class Outputs {
   Outputs(List<Query.Output> outputs, Names names, Binder binder, List<Type> hints) {
     this.binder = binder;
     for (Query.Output output : outputs) {
-      Term term = output.value();
+      Term term =
+          names.isOutermost() && hints.isEmpty()
+              ? GatewayTerms.shown(output.value())
+              : output.value();
       if (term instanceof Term.Star star) {
         names
             .expand(star)

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.CatalogType;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -70,6 +72,7 @@ final class QueryPlanner {
     if (query.locking() != null
         && (grouped
             || query.distinct()
+            || !query.distinctOn().isEmpty()
             || (table == null && query.from() != null && !readsNewTable()))) {
       throw SqlException.unsupported(
           "FOR UPDATE with aggregates, GROUP BY, DISTINCT or anything but a table");
@@ -77,22 +80,26 @@ final class QueryPlanner {
     Grouping grouping = new Grouping(names);
     Binder binder = grouped ? names.planning.binder(grouping) : names.binder();
     Outputs outputs = new Outputs(query.outputs(), names, binder, hints);
-    RowOrder order = outputs.order(query.orderBy());
+    DistinctOn distinctOn =
+        query.distinctOn().isEmpty() ? null : new DistinctOn(query.distinctOn(), outputs);
+    RowOrder written = outputs.order(query.orderBy());
+    RowOrder order = distinctOn == null ? written : distinctOn.extend(written);
     if (query.distinct() && outputs.values.size() > outputs.columns.size()) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
     }
-    Paging paging = Paging.of(query, names);
+    Paging asked = Paging.of(query, names);
+    Paging paging = distinctOn == null ? asked : new Paging(null, null);
+    Function<Relation, QueryPlan> result =
+        rows -> visible(outputs, distinctOn == null ? rows : distinctOn.firstOfEach(rows, asked));
     if (table != null && !grouped && !query.distinct()) {
-      return visible(
-          outputs,
+      return result.apply(
           TableSelect.plan(
               names.planning, table, filter, outputs.values, order, paging, query.locking()));
     }
     if (!grouped && table == null) {
-      return visible(
-          outputs,
+      return result.apply(
           finish(
               project(input, null, outputs.values),
               query.distinct(),
@@ -111,8 +118,7 @@ final class QueryPlanner {
     List<Expr> values =
         outputs.values.stream().map(value -> grouping.overGroups(value, table)).toList();
     Relation groups = table == null ? grouping.over(input) : grouping.overShards(table, filter);
-    return visible(
-        outputs,
+    return result.apply(
         finish(
             project(groups, having, values),
             grouped && query.distinct(),
@@ -179,6 +185,7 @@ final class QueryPlanner {
         new Query(
             List.of(),
             query.distinct(),
+            query.distinctOn(),
             query.outputs(),
             query.from(),
             query.where(),
@@ -316,7 +323,8 @@ final class QueryPlanner {
   }
 
   private Stream<Term> resultTerms() {
-    return Stream.concat(
+    return Streams.concat(
+        query.distinctOn().stream(),
         query.outputs().stream().map(Query.Output::value),
         query.orderBy().stream().map(Query.SortKey::value));
   }

@@ -11,8 +11,10 @@ import io.anabranch.gateway.introspect.ArrayText;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Expansions;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -262,6 +264,9 @@ final class SetFunctions {
   }
 
   private static QueryPlan unnest(Term term, String name, Names names) {
+    if (GatewayTerms.isWrittenOut(term)) {
+      return unnestWrittenOut(term, names.binder()).renamed(List.of(name));
+    }
     Expr array = catalogArray(term, "unnest", names);
     ResultColumn column =
         names.planning.slots.catalogType(array) instanceof CatalogType.Array type
@@ -271,6 +276,19 @@ final class SetFunctions {
         new Formula(array),
         column,
         (found, execution) -> found.values(column.type(), execution.session().settings().zone()));
+  }
+
+  private static QueryPlan unnestWrittenOut(Term array, Binder binder) {
+    List<Term> elements = Expansions.elements(array);
+    if (!elements.isEmpty()) {
+      return Joins.values(elements.stream().map(List::of).toList(), binder);
+    }
+    if (!(array instanceof Term.Cast(_, TypeName type))) {
+      throw SqlException.unsupported("unnest of an empty array with no type");
+    }
+    Term none = new Term.Cast(new Term.Null(), new TypeName(type.name(), type.modifiers(), false));
+    return new QueryPlan(
+        List.of(new ResultColumn("", binder.bind(none).type())), _ -> RowSource.EMPTY);
   }
 
   private static QueryPlan subscripts(Term.Call call, String name, Names names) {
@@ -301,7 +319,7 @@ final class SetFunctions {
 
   private static Expr catalogArray(Term term, String function, Names names) {
     if (!names.planning.readsCatalogs && !(term instanceof Term.Name)) {
-      throw SqlException.unsupported(function + ", outside the system catalogs,");
+      throw SqlException.unsupported(function + " of such an array, outside the system catalogs,");
     }
     return names.binder().bindAs(term, Type.TEXT, function);
   }

@@ -34,6 +34,7 @@ public enum Setting {
       "ISO, MDY",
       true,
       value -> matching(value, "iso(, ?(mdy|us))?|mdy(, ?iso)?", "ISO, MDY")),
+  DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", false, only("heap")),
   DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", true, Setting::onOrOff),

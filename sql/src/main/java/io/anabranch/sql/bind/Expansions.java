@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes comparisons of rows, and with arrays, out as comparisons of single values. */
-final class Expansions {
+public final class Expansions {
   private static final int MAX_ROW_FIELDS = 32;
   private static final int MAX_ELEMENTS = 500_000;
 
@@ -69,7 +69,7 @@ final class Expansions {
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());
   }
 
-  static List<Term> elements(Term array) {
+  public static List<Term> elements(Term array) {
     return switch (array) {
       case Term.Form form when form.kind() == Kind.ARRAY -> form.operands();
       case Term.Text text ->

@@ -70,6 +70,18 @@ final class DdlParser {
   }
 
   Ddl alter() {
+    if (in.accept("sequence")) {
+      boolean ifExists = ifExists();
+      RelationName name = in.relation();
+      if (!in.accept("as")) {
+        throw unsupportedObject("ALTER SEQUENCE ...");
+      }
+      TypeName type = new TypeParser(in).type();
+      if (!in.atStatementEnd()) {
+        throw unsupportedObject("ALTER SEQUENCE ...");
+      }
+      return new Ddl.RetypeSequence(name, ifExists, type);
+    }
     if (in.accept("type")) {
       return new EnumParser(in).alter();
     }

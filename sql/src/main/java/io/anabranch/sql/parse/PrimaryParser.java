@@ -153,7 +153,8 @@ final class PrimaryParser {
   }
 
   private Term subquery(Use use) {
-    return new Term.Subquery(use, new QueryParser(in).query());
+    QueryParser queries = new QueryParser(in);
+    return new Term.Subquery(use, use == Use.EXISTS ? queries.existenceQuery() : queries.query());
   }
 
   private Term cast() {

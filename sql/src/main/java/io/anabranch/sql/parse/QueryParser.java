@@ -30,6 +30,7 @@ final class QueryParser {
 
   private final Tokens in;
   private final TermParser terms;
+  private boolean forExistence;
 
   QueryParser(Tokens in) {
     this.in = in;
@@ -42,6 +43,12 @@ final class QueryParser {
 
   Query query() {
     return in.nested(this::whole);
+  }
+
+  /** Reads the query of EXISTS, which needs no select list. */
+  Query existenceQuery() {
+    forExistence = true;
+    return query();
   }
 
   private Query whole() {
@@ -59,6 +66,7 @@ final class QueryParser {
     return new Query(
         with,
         first.distinct(),
+        first.distinctOn(),
         first.outputs(),
         first.from(),
         first.where(),
@@ -88,7 +96,7 @@ final class QueryParser {
       throw SqlException.unsupported("a write in or after WITH");
     }
     if (in.at("(")) {
-      return allOf(new FromQuery(in.parenthesized(this::query), UNNAMED, List.of()));
+      return allOf(new FromQuery(in.parenthesized(this::query), false, UNNAMED, List.of()));
     }
     if (in.accept("values")) {
       return allOf(new FromValues(rows()));
@@ -98,24 +106,30 @@ final class QueryParser {
       return allOf(new FromTable(name, name.name()));
     }
     in.expect("select");
-    in.refuse("DISTINCT ON");
+
     boolean distinct = !in.accept("all") && in.accept("distinct");
-    if (in.atAny(
-            "from",
-            "where",
-            "group",
-            "having",
-            "order",
-            "limit",
-            "offset",
-            "union",
-            "intersect",
-            "except",
-            ")")
-        || in.atStatementEnd()) {
+    List<Term> distinctOn =
+        distinct && in.accept("on") ? in.parenthesizedList(terms::term) : List.of();
+    boolean noOutputs = forExistence && !distinct && in.at("from");
+    forExistence = false;
+    if (!noOutputs
+        && (in.atAny(
+                "from",
+                "where",
+                "group",
+                "having",
+                "order",
+                "limit",
+                "offset",
+                "union",
+                "intersect",
+                "except",
+                ")")
+            || in.atStatementEnd())) {
       throw SqlException.unsupported("an empty select list");
     }
-    List<Output> outputs = in.list(this::output);
+    List<Output> outputs =
+        noOutputs ? List.of(new Output(new Term.Truth(true), "bool")) : in.list(this::output);
     if (in.at("into")) {
       throw SqlException.unsupported("SELECT INTO");
     }
@@ -125,14 +139,26 @@ final class QueryParser {
     Term having = terms.termAfter("having");
     in.refuse("WINDOW");
     return new Query(
-        List.of(), distinct, outputs, from, where, groupBy, having, List.of(), List.of(), null,
-        null, null);
+        List.of(),
+        distinct && distinctOn.isEmpty(),
+        distinctOn,
+        outputs,
+        from,
+        where,
+        groupBy,
+        having,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        null);
   }
 
   private static Query allOf(Source source) {
     return new Query(
         List.of(),
         false,
+        List.of(),
         List.of(new Output(new Term.Star(null), "*")),
         source,
         null,
@@ -305,7 +331,8 @@ final class QueryParser {
   }
 
   private Source source() {
-    in.refuse("LATERAL", "ROWS FROM");
+    boolean lateral = in.accept("lateral");
+    in.refuse("ROWS FROM");
     if (in.atAny("cast", "current_date", "current_timestamp", "localtimestamp", "current_user")
         || (in.at("current_schema") && !in.peek(1).is("("))
         || (in.atAny("left", "right") && in.peek(1).is("("))) {
@@ -313,11 +340,14 @@ final class QueryParser {
     }
     if (in.at("(")) {
       Source inside =
-          in.parenthesized(
-              () -> isNext(in) ? new FromQuery(query(), UNNAMED, List.of()) : joinedWith(source()));
+          in.parenthesized(() ->
+              isNext(in)
+                  ? new FromQuery(query(), false, UNNAMED, List.of())
+                  : joinedWith(source()));
       if (inside instanceof FromQuery query) {
-        return new FromQuery(query.query(), alias(query.alias()), in.optionalNames());
+        return new FromQuery(query.query(), lateral, alias(query.alias()), in.optionalNames());
       }
+      in.require(!lateral);
       refuseJoinAlias();
       return inside;
     }
@@ -332,6 +362,7 @@ final class QueryParser {
 
       return function(call, name.name());
     }
+    in.require(!lateral);
     FromTable table = new FromTable(name, alias(name.name()));
     in.refuse("TABLESAMPLE");
     if (in.at("(")) {

@@ -13,6 +13,7 @@ public sealed interface Ddl extends Statement {
       case CreateTable _ -> "CREATE TABLE";
       case CreateSchema _ -> "CREATE SCHEMA";
       case DropSchema _ -> "DROP SCHEMA";
+      case RetypeSequence _ -> "ALTER SEQUENCE";
       case DropTable _ -> "DROP TABLE";
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
@@ -39,6 +40,9 @@ public sealed interface Ddl extends Statement {
 
   /** DROP SCHEMA. */
   record DropSchema(List<String> names, boolean ifExists, boolean cascade) implements Ddl {}
+
+  /** ALTER SEQUENCE ... AS, which follows the widening of a serial or identity column. */
+  record RetypeSequence(RelationName name, boolean ifExists, TypeName type) implements Ddl {}
 
   /** DROP TABLE. */
   record DropTable(List<RelationName> names, boolean ifExists) implements Ddl {}

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public record Query(
     List<Common> with,
     boolean distinct,
+    List<Term> distinctOn,
     List<Output> outputs,
     @Nullable Source from,
     @Nullable Term where,
@@ -59,8 +60,8 @@ public record Query(
   /** A further query, whose rows are added before the first one's ORDER BY and LIMIT apply. */
   public record Union(boolean all, Query query) {}
 
-  /** A query in FROM. */
-  public record FromQuery(Query query, String alias, List<String> columnAliases)
+  /** A query in FROM. A lateral one may read the items before it. */
+  public record FromQuery(Query query, boolean lateral, String alias, List<String> columnAliases)
       implements Source {}
 
   /** The rows of VALUES, whose columns are column1, column2 and so on. */

@@ -67,7 +67,6 @@ class ParserTest {
           DO $$ BEGIN END $$ | DO
           ALTER TABLE t ADD CHECK (a > 0) NOT VALID | NOT VALID
           ALTER TABLE t OWNER TO u | OWNER
-          SELECT DISTINCT ON (a) a FROM t | DISTINCT ON
           SELECT a FROM t EXCEPT SELECT 1 | EXCEPT
           SELECT * FROM ((SELECT 1) UNION SELECT 2) u | UNION
           SELECT ((SELECT 1) LIMIT 1) | LIMIT

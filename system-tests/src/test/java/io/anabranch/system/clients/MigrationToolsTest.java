@@ -125,7 +125,8 @@ class MigrationToolsTest {
     }
     cluster.execute(PRODUCTION, "DROP SCHEMA IF EXISTS drizzle; DROP TYPE IF EXISTS kind");
     try (Connection connection = postgres.connect()) {
-      Sql.execute(connection, "DROP SCHEMA public CASCADE", "CREATE SCHEMA public");
+      Sql.execute(
+          connection, "DROP SCHEMA IF EXISTS public, drizzle CASCADE", "CREATE SCHEMA public");
     }
   }
 

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGStatement;
 
 /** Runs the same statements on a sharded cluster and on PostgreSQL, and wants the same answers. */
 class StatementsMatchPostgresTest {
@@ -43,6 +45,46 @@ class StatementsMatchPostgresTest {
     URI production = cluster.url(TestCluster.PRODUCTION);
     assertThat(transcript(production, script))
         .isEqualTo(transcript(URI.create(postgres.url()), script));
+  }
+
+  /** Drivers decode a value by the type that they are told, in text or in binary. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1})
+  void theCatalogsArraysHaveTheirTypes(int prepareThreshold) throws Exception {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
+        Connection theirs = postgres.connect()) {
+      assertThat(typedKey(ours, prepareThreshold)).isEqualTo(typedKey(theirs, prepareThreshold));
+    }
+  }
+
+  private static List<String> typedKey(Connection connection, int prepareThreshold)
+      throws Exception {
+    Sql.execute(
+        connection,
+        "CREATE TABLE IF NOT EXISTS typed (a int, \"b c\" int, PRIMARY KEY (\"b c\", a))");
+    try (var select =
+        connection.prepareStatement(
+            """
+            SELECT conkey, array_agg(attname ORDER BY attnum),
+              array_agg(nullif(attname::text, 'a') ORDER BY attnum), array_agg(attnotnull),
+              ARRAY(SELECT 1::bigint WHERE false), conname, conname::text,
+              CASE WHEN conname <> '' THEN json_build_object('a', 1) END
+            FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum > 0
+            WHERE conname = 'typed_pkey' GROUP BY conkey, conname
+            """)) {
+      select.unwrap(PGStatement.class).setPrepareThreshold(prepareThreshold);
+      var row = select.executeQuery();
+      assertThat(row.next()).isTrue();
+      List<String> described = new ArrayList<>();
+      for (int i = 1; i <= row.getMetaData().getColumnCount(); i++) {
+        described.add(row.getMetaData().getColumnTypeName(i));
+        described.add(
+            row.getObject(i) instanceof java.sql.Array array
+                ? Arrays.toString((Object[]) array.getArray())
+                : row.getString(i));
+      }
+      return described;
+    }
   }
 
   /** A wrong key range or a wrong claim of order shows as a missing or misplaced row. */
