@@ -3,6 +3,9 @@ package io.anabranch.system.clients;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.system.edits.Control;
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.net.URI;
@@ -25,11 +28,13 @@ class MigrationToolsTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
   @AutoClose private static final Postgres postgres = Postgres.start();
   @TempDir private static Path folder;
+  private static ApiClient api;
 
   private final List<String> branches = new ArrayList<>();
 
   @BeforeAll
   static void installNodeTools() throws Exception {
+    api = Control.client(cluster);
     Files.copy(Migrator.PROJECTS.resolve("package.json"), folder.resolve("package.json"));
     Program.npmInstall(cluster.url(PRODUCTION), folder);
   }
@@ -68,13 +73,13 @@ class MigrationToolsTest {
     String table = "django_content_type";
     String first = branch("first");
     cluster.execute(first, "CREATE TABLE " + table + " (id serial PRIMARY KEY, model text UNIQUE)");
-    cluster.merge(first);
+    merge(first);
     cluster.execute(PRODUCTION, "INSERT INTO " + table + " (model) SELECT generate_series(1, 9)");
     String second = branch("second");
     cluster.execute(
         second, "CREATE TYPE kind AS ENUM ('a')", "ALTER TABLE " + table + " ADD kind kind");
     cluster.execute(second, "ALTER TYPE kind ADD VALUE 'b'");
-    cluster.merge(second);
+    merge(second);
     for (String database : List.of(second, PRODUCTION)) {
       for (int id = 10; id < 20; id++) {
         String duplicate = "INSERT INTO " + table + " VALUES (" + id + ", '5')";
@@ -116,7 +121,7 @@ class MigrationToolsTest {
   /** Gives the next tool an empty database, as Flyway and the comparison of schemas need. */
   @AfterEach
   void dropEverything() throws Exception {
-    branches.forEach(branch -> cluster.ok("branch", "drop", branch));
+    branches.forEach(branch -> api.await(api.dropBranch(branch), _ -> {}));
     for (String table :
         cluster.query(
             PRODUCTION,
@@ -132,13 +137,22 @@ class MigrationToolsTest {
 
   private String branch(String name) {
     branches.add(name);
-    cluster.ok("branch", "create", name);
-    cluster.ok("branch", "wait", name);
+    api.await(api.createBranch(name, false, null), _ -> {});
+    api.waitForBranch(name);
     return name;
   }
 
   private static void release(String branch) {
-    assertThat(cluster.merge(branch).get("migration_tables")).hasSize(1);
+    assertThat(merge(branch).migrationTables()).hasSize(1);
     assertThat(cluster.ok("record-migrations", branch).get("statements")).isNotEmpty();
+  }
+
+  private static MergeStatus merge(String branch) {
+    api.requestMerge(branch);
+    api.approveMerge(branch, null);
+    api.applyMerge(branch, false);
+    MergeStatus merge = api.awaitMerge(branch, _ -> {});
+    assertThat(merge.state()).as("%s", merge).isEqualTo(MergeStatus.State.MERGED);
+    return merge;
   }
 }

@@ -27,18 +27,22 @@ import java.util.Map;
  * Drives branches and merges through the HTTP API, which is many times faster than a process for
  * each command, and keeps the story of a run for its failures.
  */
-final class Control {
+public final class Control {
   private final ApiClient api;
   private final Map<String, BranchStatus.Rebased> rebases = new HashMap<>();
   private final List<String> story = new ArrayList<>();
 
   Control(TestCluster cluster) throws IOException {
+    api = client(cluster);
+  }
+
+  /** Returns a client with the rights of the cluster's owner. */
+  public static ApiClient client(TestCluster cluster) throws IOException {
     ClusterConfig config = ClusterConfig.read(cluster.folder().resolve(ClusterConfig.FILE_NAME));
-    api =
-        new ApiClient(
-            config.catalogNodes().stream().map(NodeConfig::apiUrl).toList(),
-            Secrets.read(config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN)),
-            null);
+    return new ApiClient(
+        config.catalogNodes().stream().map(NodeConfig::apiUrl).toList(),
+        Secrets.read(config.credentials().resolve(ClusterCredentials.ADMIN_TOKEN)),
+        null);
   }
 
   String story() {
