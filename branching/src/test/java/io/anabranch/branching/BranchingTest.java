@@ -63,7 +63,7 @@ final class BranchingTest {
 
   @Test
   void verifyFindsAMissingAnExtraAndAChangedRow() {
-    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint");
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE numeric");
     pair.plant("1,30,a", false);
     pair.plant("2,21,b", true);
     pair.plant("9,90,z", true);
@@ -158,7 +158,7 @@ final class BranchingTest {
   void aMergeAdoptsTheBranchsTableAndOthersKeepTheOldOne() {
     DatabaseId renamed = pair.branch();
     pair.ddl(renamed, "ALTER TABLE t RENAME v TO w");
-    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint");
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE numeric(19)");
     Set<TreeId> before = pair.trees();
     pair.merge(branch);
     assertThat(before).containsAll(pair.trees());
@@ -166,6 +166,33 @@ final class BranchingTest {
     assertHolds(branch, "1,31,x", "2,20,b", "3,10,c", "4,5000000000,d");
     assertHolds(renamed, "1,31,x", "2,20,b", "3,10,c");
     assertThat(pair.misfits(renamed)).containsExactly("4 22003");
+  }
+
+  @Test
+  void aWideningBuildsNoTreeAndOthersSetAsideWhatOutgrowsThem() {
+    DatabaseId older = pair.branch();
+    pair.ddl(older, "CREATE INDEX by_half ON t ((n / 2))");
+    Set<TreeId> before = pair.storedTrees();
+    pair.ddl(branch, "ALTER TABLE t ALTER n TYPE bigint, ADD x int NOT NULL DEFAULT 7");
+    pair.merge(branch);
+    pair.put(PRODUCTION, "4,5000000000,d,8", "1,3,x,7");
+    assertHolds(branch, "1,3,x,7", "2,20,b,7", "3,10,c,7", "4,5000000000,d,8");
+    assertHolds(older, "1,3,x", "2,20,b", "3,10,c");
+    assertThat(pair.misfits(older)).containsExactly("4 22003");
+    assertThat(pair.rowsByIndex(older, "by_n")).containsExactly("1,3,x", "3,10,c", "2,20,b");
+    assertThat(pair.rowsByIndex(older, "by_half")).containsExactly("1,3,x", "3,10,c", "2,20,b");
+    assertThat(pair.storedTrees()).isEqualTo(before);
+  }
+
+  @Test
+  void aDroppedColumnsValuesDoNotComeBackUnderItsName() {
+    pair.pause(branch);
+    mergeOther("ALTER TABLE t DROP v");
+    mergeOther("ALTER TABLE t ADD v text");
+    pair.put(PRODUCTION, "4,40,d");
+    assertThat(pair.rows(PRODUCTION)).containsExactly("1,30,null", "2,20,null", "3,10,null", "4,40,d");
+    assertHolds(pair.branch(), "1,30,null", "2,20,null", "3,10,null", "4,40,d");
+    assertHolds(branch, "1,30,a", "2,20,b", "3,10,c");
   }
 
   @Test
@@ -298,7 +325,7 @@ final class BranchingTest {
   void droppingABranchFreesItsTrees() {
     Set<TreeId> before = pair.trees();
     DatabaseId other = pair.branch();
-    pair.ddl(other, "ALTER TABLE t ALTER n TYPE bigint");
+    pair.ddl(other, "ALTER TABLE t ALTER n TYPE numeric");
     pair.drop(other);
     assertThat(pair.trees()).isEqualTo(before);
   }

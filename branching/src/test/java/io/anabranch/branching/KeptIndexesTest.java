@@ -55,7 +55,9 @@ final class KeptIndexesTest {
           """
           ALTER TABLE t ADD x int                                      ; 4 ; 2,40,d,1 ; 4,5,e,1
           ALTER TABLE t ALTER k TYPE bigint                            ; 4 ; 2,40,d   ; 4,5,e
-          ALTER TABLE t ALTER n TYPE bigint                            ; 3 ; 2,40,d   ; 4,5,e
+          ALTER TABLE t ALTER n TYPE bigint                            ; 4 ; 2,40,d   ; 4,5,e
+          ALTER TABLE t ALTER n TYPE bigint, ADD x int USING k         ; 3 ; 2,40,d,1 ; 4,5,e,1
+          ALTER TABLE t ALTER k TYPE bigint, ADD x int USING k         ; 4 ; 2,40,d,1 ; 4,5,e,1
           ALTER TABLE t ALTER n TYPE int USING 40 - n                  ; 1 ; 2,40,d   ; 4,5,e
           ALTER TABLE t ALTER v TYPE text USING upper(v)               ; 3 ; 2,40,d   ; 4,5,e
           ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, n) ; 0 ; 2,40,d   ; 4,5,e
@@ -70,12 +72,13 @@ final class KeptIndexesTest {
     pair.await(branch);
 
     assertThat(indexTrees()).hasSize(4).filteredOn(before::contains).hasSize(kept);
-    // The branch cluster built each of these indexes anew.
+    // The branch cluster built each of these indexes anew, if the table was copied.
     for (String index : new String[] {"by_n", "once", "by_v", "few"}) {
       assertThat(pair.rowsByIndex(PRODUCTION, index))
           .isNotEmpty()
           .isEqualTo(pair.rowsByIndex(branch, index));
     }
+    assertThat(pair.verify(branch).differences()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import io.anabranch.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -61,13 +62,25 @@ final class ShardPair implements AutoCloseable {
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final Storage storage = Storage.start(256L << 20, scheduler);
   private final Transport catalog = network.join(new NodeId("c"), NodeKind.CATALOG);
+  private final boolean keepsRows;
   private final AtomicLong numbers = new AtomicLong();
   private final List<SchemaChange> history = new ArrayList<>();
   private final Map<DatabaseId, SwitchPlan.Anchor> anchors = new HashMap<>();
+  private boolean defersBuilds;
   final LoneShard production;
   final LoneShard branches;
 
+  /** Returns a pair whose plans, like those of the last release, copy every table that changes. */
+  static ShardPair copying(Path folder) {
+    return new ShardPair(folder, false);
+  }
+
   ShardPair(Path folder) {
+    this(folder, true);
+  }
+
+  private ShardPair(Path folder, boolean keepsRows) {
+    this.keepsRows = keepsRows;
     Topology topology =
         new Topology(List.of(List.of(PRODUCTION_NODE)), List.of(List.of(BRANCH_NODE)), List.of());
     production =
@@ -99,6 +112,15 @@ final class ShardPair implements AutoCloseable {
 
   private Schema schema(DatabaseId id) {
     return shardOf(id).get(() -> shardOf(id).role.database(id).schema());
+  }
+
+  Table table(DatabaseId id) {
+    return schema(id).table("t");
+  }
+
+  /** Makes later DDL on branches swap to interim tables, as the catalog's does. */
+  void deferBuilds() {
+    defersBuilds = true;
   }
 
   DatabaseId branch() {
@@ -220,6 +242,15 @@ final class ShardPair implements AutoCloseable {
     return branches.get(() -> Set.copyOf(branches.store().forest().trees().keySet()));
   }
 
+  /** Returns the branch shard's trees that hold entries, and so take disk. */
+  Set<TreeId> storedTrees() {
+    Store store = branches.store();
+    return branches.get(() ->
+        store.forest().trees().keySet().stream()
+            .filter(tree -> !store.isComplete(tree) || store.tree(tree, null).count() > 0)
+            .collect(Collectors.toSet()));
+  }
+
   /** Runs DDL, and returns the rows that refused it. */
   List<Misfit> ddl(DatabaseId id, String sql) {
     SchemaChange change =
@@ -273,7 +304,10 @@ final class ShardPair implements AutoCloseable {
   }
 
   private List<Misfit> change(DatabaseId id, SchemaChange change, SwitchPlan.Anchor anchor) {
-    return change(id, new SwitchPlan(schema(id).version(), change, anchor));
+    return change(
+        id,
+        new SwitchPlan(
+            schema(id).version(), change, anchor, null, null, defersBuilds && anchor != null, true, null, keepsRows));
   }
 
   private List<Misfit> change(DatabaseId id, SwitchPlan plan) {

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param keepsIndexes true if production keeps the indexes that the change does not touch. Replicas
  *     must agree on that, also where one replays a plan of a release that kept none.
  * @param overlap null if no other switch was to be pending beside it, as on a branch
+ * @param keepsRows true if a table is not copied where no stored byte must change. Replicas must
+ *     agree on that too.
  */
 public record SwitchPlan(
     long fromVersion,
@@ -25,7 +27,8 @@ public record SwitchPlan(
     @Nullable Boolean discardsOwnRows,
     @Nullable Boolean defersBuild,
     @Nullable Boolean keepsIndexes,
-    @Nullable Overlap overlap) {
+    @Nullable Overlap overlap,
+    @Nullable Boolean keepsRows) {
 
   /**
    * Lets a switch be pending beside others, each on its own tables.
@@ -36,22 +39,22 @@ public record SwitchPlan(
   public record Overlap(long switchId, Set<Long> earlier) {}
 
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null, true, null);
+    this(fromVersion, change, anchor, null, null, null, true, null, true);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
-    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null);
+    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null, true);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
-    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null);
+    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null);
   }
 
   /** Returns the switch for DDL on production, which needs the tables that it changes empty. */
   public static SwitchPlan direct(long fromVersion, SchemaChange change, Set<TableId> mustBeEmpty) {
-    return new SwitchPlan(fromVersion, change, null, mustBeEmpty, null, null, true, null);
+    return new SwitchPlan(fromVersion, change, null, mustBeEmpty, null, null, true, null, true);
   }
 
   public SwitchPlan with(Overlap others) {
@@ -65,7 +68,7 @@ public record SwitchPlan(
 
   private SwitchPlan copy(long version, @Nullable Overlap others) {
     return new SwitchPlan(
-        version, change, anchor, mustBeEmpty, discardsOwnRows, defersBuild, keepsIndexes, others);
+        version, change, anchor, mustBeEmpty, discardsOwnRows, defersBuild, keepsIndexes, others, keepsRows);
   }
 
   /**

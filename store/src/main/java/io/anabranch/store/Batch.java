@@ -45,7 +45,7 @@ public interface Batch {
   void reshape(Forest forest);
 
   /**
-   * Vouches that a derived tree which this batch's reshape adds has no entry and no misfit, so that
+   * Vouches that a derived tree of this batch's reshape has no entry and no misfit, so that
    * it is complete without a build.
    */
   void vouchEmpty(TreeId tree);

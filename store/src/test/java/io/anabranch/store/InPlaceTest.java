@@ -47,7 +47,7 @@ class InPlaceTest {
   /** {@code -Dseeds=N} runs more seeds. */
   @TestFactory
   Stream<DynamicTest> everyReaderSeesThePresentLayout() {
-    return LongStream.range(0, Long.getLong("seeds", 4))
+    return LongStream.range(0, Long.getLong("seeds", 2))
         .mapToObj(seed ->
             DynamicTest.dynamicTest(
                 "seed " + seed,

@@ -176,7 +176,7 @@ class LostSeedTest {
     cluster.execute(
         name,
         "DELETE FROM t WHERE id = 1",
-        "ALTER TABLE t ALTER n TYPE bigint",
+        "ALTER TABLE t ALTER n TYPE numeric",
         "UPDATE t SET n = 6 WHERE id = 2");
     assertThat(cluster.query(name, SUM)).containsExactly(WITH_OWN_WRITES);
     return second;

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutId the last cut at which it started or paused
  * @param fed complete trees that follow the mirror, or null if the branch's schema has none
  * @param catchUp trees that are being built to follow the mirror, and will be the fed ones
+ * @param keepsRows true from its first switch that says so: it copies no table for a widening
  */
 public record Branch(
     long startPosition,
@@ -38,7 +39,8 @@ public record Branch(
     @Nullable Base fed,
     @Nullable Hold hold,
     @Nullable Base catchUp,
-    @Nullable Pending pending) {
+    @Nullable Pending pending,
+    @Nullable Boolean keepsRows) {
   /**
    * A schema switch under way.
    *

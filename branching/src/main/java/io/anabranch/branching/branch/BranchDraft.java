@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.branching.placement.Placement;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ProductionTables;
@@ -43,6 +44,7 @@ public final class BranchDraft {
   private long startPosition;
   private long cutId;
   private boolean paused;
+  private boolean keepsRows;
   private SwitchPlan.Anchor anchor;
   private Overlay overlay;
   private @Nullable Base fed;
@@ -55,6 +57,7 @@ public final class BranchDraft {
     startPosition = branch.startPosition();
     cutId = branch.cutId();
     paused = branch.paused();
+    keepsRows = Boolean.TRUE.equals(branch.keepsRows());
     anchor = branch.anchor();
     overlay = branch.overlay();
     fed = branch.fed();
@@ -65,7 +68,7 @@ public final class BranchDraft {
   /** Returns a branch with the mirror's schema and no edits. It needs no tree to be built. */
   public static Branch unedited(Workbench bench, Tables mirror) {
     SwitchPlan.Anchor anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE);
-    Base base = bench.planLive(mirror, anchor, mirror.schema(), Map.of()).orElseThrow();
+    Base base = bench.plan(bench.livePlanner(false), mirror, anchor, mirror.schema(), Map.of()).orElseThrow();
     return new Branch(
         0,
         0,
@@ -73,6 +76,7 @@ public final class BranchDraft {
         anchor,
         Overlay.create(bench.draft(), mirror.schema()),
         base,
+        null,
         null,
         null,
         null);
@@ -125,6 +129,11 @@ public final class BranchDraft {
             false,
             Map.of(),
             defersBuild);
+  }
+
+  /** From now on, copies no table whose change leaves the stored bytes as they are. */
+  public void keepRows() {
+    keepsRows = true;
   }
 
   public void cancelSwitch() {
@@ -193,15 +202,17 @@ public final class BranchDraft {
       return;
     }
     Optional<Base> next =
-        bench
-            .planLive(mirror, anchor, overlay.rows().schema(), untouched(base, change))
-            .flatMap(
-                planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
+        planLive(mirror, untouched(base, change))
+            .flatMap(planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
       fed = next.get();
     } else {
       detach(before, old.current());
     }
+  }
+
+  private Optional<Base> planLive(Tables mirror, Map<TableId, BaseTable> kept) {
+    return bench.plan(bench.livePlanner(keepsRows), mirror, anchor, overlay.rows().schema(), kept);
   }
 
   /** A switch under way must always have rows to build from: live ones, or else a hold's. */
@@ -220,12 +231,10 @@ public final class BranchDraft {
     Map<TableId, BaseTable> tables = new HashMap<>(planned.tables());
     for (TableChange table : change.tables()) {
       BaseTable wanted = tables.get(table.id());
-      BaseTable present = withAllTrees(base.tables().get(table.id()), shadows);
       if (wanted != null && !bench.complete().containsAll(wanted.placement().trees())) {
         Optional<BaseTable> carried =
-            present != null && table instanceof TableChange.Altered altered
-                ? Repointing.across(
-                    bench, present, change, altered, mirror.placement(table.id()).rows())
+            table instanceof TableChange.Altered altered
+                ? carry(base.tables().get(table.id()), change, altered, shadows, mirror)
                 : Optional.empty();
         if (carried.isEmpty()) {
           return Optional.empty();
@@ -236,8 +245,33 @@ public final class BranchDraft {
     return Optional.of(new Base(planned.productionVersion(), tables));
   }
 
+  private Optional<BaseTable> carry(
+      @Nullable BaseTable present,
+      SchemaChange swap,
+      TableChange.Altered change,
+      Set<TreeId> shadows,
+      Tables mirror) {
+    if (present == null) {
+      return Optional.empty();
+    }
+    Placement production = mirror.placement(change.id());
+    Optional<BaseTable> built = Optional.ofNullable(withAllTrees(present, shadows));
+    Optional<BaseTable> inPlace =
+        production.rows().equals(present.sourceRows()) && !change.rows().isIdentity()
+            ? Repointing.inPlace(
+                bench,
+                overlay.rows().schema().table(change.id()),
+                built.orElse(present),
+                swap,
+                change,
+                production)
+            : Optional.empty();
+    return inPlace.or(() ->
+        built.flatMap(table -> Repointing.across(bench, table, swap, change, production.rows())));
+  }
+
   /**
-   * An interim table reads production's old rows, so it cannot follow a swap. Its target can, if
+   * An interim table reads production's old rows, so it cannot follow a copy. Its target can, if
    * the swap has waited for the same trees.
    */
   private @Nullable BaseTable withAllTrees(@Nullable BaseTable table, Set<TreeId> shadows) {
@@ -258,7 +292,7 @@ public final class BranchDraft {
   public Branch finish(Tables mirror, boolean whole) {
     Base catchUp = null;
     if (fed == null) {
-      Base planned = bench.planLive(mirror, anchor, overlay.rows().schema(), Map.of()).orElse(null);
+      Base planned = planLive(mirror, Map.of()).orElse(null);
       if (planned != null && bench.complete().containsAll(planned.trees())) {
         fed = planned;
       } else if (!paused) {
@@ -271,18 +305,18 @@ public final class BranchDraft {
     Branch.Pending planned =
         pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold()));
     if (fed != null) {
-      fed = withTargets(fed, bench.livePlanner(), planned);
+      fed = withTargets(fed, bench.livePlanner(keepsRows), planned);
     }
     if (hold != null) {
       // A hold that ends by itself is not worth a build.
       hold =
           hold.withBase(
               paused || (fed == null && catchUp == null)
-                  ? withTargets(hold.base(), hold.planner(bench.draft()), planned)
+                  ? withTargets(hold.base(), hold.planner(bench.draft(), keepsRows), planned)
                   : withoutTargets(hold.base()));
     }
     Branch next =
-        new Branch(startPosition, cutId, paused, anchor, overlay, fed, hold, catchUp, planned);
+        new Branch(startPosition, cutId, paused, anchor, overlay, fed, hold, catchUp, planned, keepsRows ? true : null);
     HiddenKeys.carryOver(bench, original, next);
     return next;
   }
@@ -320,10 +354,10 @@ public final class BranchDraft {
     Optional<Base> held = Optional.empty();
     if (mirror.schema().version() >= change.anchor().productionVersion()) {
       if (!staysHeld) {
-        live = plan(change, bench.livePlanner(), mirror, fed, true);
+        live = plan(change, bench.livePlanner(keepsRows), mirror, fed, true);
       }
       if (live.isEmpty() && hold != null) {
-        held = plan(change, hold.planner(bench.draft()), hold.mirror(), hold.base(), false);
+        held = plan(change, hold.planner(bench.draft(), keepsRows), hold.mirror(), hold.base(), false);
       }
     }
     Base next = live.orElse(held.orElse(null));

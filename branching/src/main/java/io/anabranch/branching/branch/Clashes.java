@@ -62,8 +62,8 @@ final class Clashes {
       parts.add(live(own.index(index.id())).digest());
       parts.add(trees.open(base.placement().index(index.id())).digest());
     }
-    if (base.interim() != null) {
-      // A row that is set aside is still in an interim table's indexes.
+    if (base.interim() != null || base.projection() != null) {
+      // A row that is set aside on each read is still in the indexes.
       base.placement().guards().forEach(guard -> parts.add(trees.open(guard.tree()).misfitCount()));
     }
     if (!base.keepsKey()) {

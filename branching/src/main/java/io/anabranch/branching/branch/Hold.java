@@ -45,10 +45,10 @@ public record Hold(
   }
 
   /** Returns a planner that uses frozen trees where they serve, and otherwise builds from them. */
-  TablePlanner planner(ForestDraft draft) {
+  TablePlanner planner(ForestDraft draft, boolean keepsRows) {
     Set<TreeId> complete = base.trees();
     complete.addAll(frozen.keySet());
-    return new TablePlanner(placer(draft), complete);
+    return new TablePlanner(placer(draft), complete, keepsRows);
   }
 
   private Placer placer(ForestDraft draft) {

@@ -1,5 +1,7 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.branching.placement.Fallibility;
+import io.anabranch.model.schema.Table;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -37,14 +39,18 @@ final class Repointing {
       TableChange.Altered change,
       TreeId newRoot) {
     Placement placement = table.placement();
-    if (relaxesConstraints(change)) {
+    if (relaxesConstraints(change) || (setsRowsAside(table) && dropsUniqueness(change))) {
       return Optional.empty();
     }
-    if (newRoot.equals(table.sourceRows())) {
+    if (newRoot.equals(table.sourceRows()) && change.rows().isIdentity()) {
       return Optional.of(
           new BaseTable(change.after(), newRoot, table.mapping(), table.projection(), placement));
     }
     if (newRoot.equals(placement.rows())) {
+      if (newRoot.equals(table.sourceRows())) {
+        // The rows stayed in place, so no tree has them in the old layout.
+        return Optional.empty();
+      }
       RowMapping mapping =
           Objects.requireNonNullElse(
               table.projection(), RowMapping.identity(change.after().layout()));
@@ -75,6 +81,32 @@ final class Repointing {
     });
   }
 
+  /**
+   * Does the same for a table that reads production's own rows, across a swap that left them in
+   * place. The table need not be built.
+   *
+   * @param production production's trees after the swap
+   */
+  static Optional<BaseTable> inPlace(
+      Workbench bench,
+      Table table,
+      BaseTable base,
+      SchemaChange swap,
+      TableChange.Altered change,
+      Placement production) {
+    if (table.equals(change.after()) && base.mapping().equals(change.rows())) {
+      RowMapping same = RowMapping.identity(table.layout());
+      return Optional.of(new BaseTable(table, production.rows(), same, null, production));
+    }
+    if (relaxesConstraints(change)
+        || !change.rows().keepsKey()
+        || !base.placement().rows().equals(production.rows())) {
+      return Optional.empty();
+    }
+    return swap.inverseOf(change)
+        .flatMap(back -> new InPlaceRepointing(bench, change, production, back).carry(table, base));
+  }
+
   /** A constraint that production stops enforcing needs a guard that the branch does not have. */
   private static boolean relaxesConstraints(TableChange.Altered change) {
     Set<Long> checks = change.after().checks().stream().map(Check::id).collect(Collectors.toSet());
@@ -85,7 +117,17 @@ final class Repointing {
                     && change.before().findColumn(column.id()).filter(Column::notNull).isPresent());
   }
 
-  private static Set<ColumnId> read(RowMapping mapping) {
+  /** Such a row is still in the table's indexes, where it must not make another a duplicate. */
+  private static boolean setsRowsAside(BaseTable table) {
+    return table.projection() != null && Fallibility.canFail(table.projection());
+  }
+
+  private static boolean dropsUniqueness(TableChange.Altered change) {
+    return change.before().indexes().stream()
+        .anyMatch(index -> index.unique() && change.after().findIndex(index.id()).isEmpty());
+  }
+
+  static Set<ColumnId> read(RowMapping mapping) {
     return mapping.values().stream()
         .flatMap(value -> Exprs.columns(value).stream())
         .collect(Collectors.toSet());

@@ -1,5 +1,7 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.InPlace;
 import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
@@ -26,12 +28,22 @@ import org.jspecify.annotations.Nullable;
  * answer for it in the interim.
  *
  * @param complete the trees that every replica has
+ * @param keepsRows whether a table whose change is {@link InPlace} reads its source's rows
  */
-record TablePlanner(Placer placer, Set<TreeId> complete) {
+record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
   /** A table as the branch has it before an edit. */
   record Present(Table table, BaseTable base) {}
 
   BaseTable built(Table source, TreeId sourceRows, Table table, RowMapping mapping) {
+    // A row that does not pass a narrowing must be left out of the indexes, and so needs a copy.
+    InPlace same =
+        keepsRows && !mapping.isIdentity()
+            ? InPlace.of(new TableChange.Altered(source, table, mapping)).orElse(null)
+            : null;
+    if (same != null && same.narrowings().isEmpty()) {
+      return new BaseTable(
+          source, sourceRows, mapping, same.rows(), placer.projected(same, sourceRows));
+    }
     return !mapping.isIdentity() && Placer.isProjection(mapping)
         ? new BaseTable(
             source,

@@ -55,12 +55,7 @@ public record Workbench(
         });
   }
 
-  Optional<Base> planLive(
-      Tables mirror, SwitchPlan.Anchor anchor, Schema schema, Map<TableId, BaseTable> kept) {
-    return plan(livePlanner(), mirror, anchor, schema, kept);
-  }
-
-  TablePlanner livePlanner() {
-    return new TablePlanner(new Placer(draft::derive), complete);
+  TablePlanner livePlanner(boolean keepsRows) {
+    return new TablePlanner(new Placer(draft::derive), complete, keepsRows);
   }
 }

@@ -20,9 +20,10 @@ public sealed interface LogEvent {
    * Production began to build shadows, so mirrors build alongside.
    *
    * @param switchId names the build in later events; null for at most one pending build
+   * @param keepsRows true if no table is copied where no stored byte must change
    */
   @WireTag(0x48ffc4)
-  record BuildStarted(SchemaChange change, @Nullable Long switchId) implements LogEvent {}
+  record BuildStarted(SchemaChange change, @Nullable Long switchId, @Nullable Boolean keepsRows) implements LogEvent {}
 
   /** Production gave up the build. */
   @WireTag(0xc5e735)

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import java.util.Optional;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
  * branches share what they have in common, and how a mirror adopts a branch's table for a merge.
  */
 public final class ForestDraft {
-  static final Comparator<TreeId> BY_ID = Comparator.comparingLong(TreeId::value);
+  public static final Comparator<TreeId> BY_ID = Comparator.comparingLong(TreeId::value);
   private final Map<TreeId, TreeDef> definitions = new HashMap<>();
   private final Map<TreeDef, TreeId> derivedTrees = new HashMap<>();
   private long nextId;
@@ -44,8 +45,11 @@ public final class ForestDraft {
   }
 
   public TreeId derive(TreeDef.Derived definition) {
-    TreeId known = derivedTrees.get(definition);
-    return known != null ? known : add(definition);
+    return find(definition).orElseGet(() -> add(definition));
+  }
+
+  Optional<TreeId> find(TreeDef.Derived definition) {
+    return Optional.ofNullable(derivedTrees.get(definition));
   }
 
   public TreeDef definition(TreeId tree) {
@@ -82,7 +86,8 @@ public final class ForestDraft {
     kept.putIfAbsent(tree, definition);
   }
 
-  private TreeId add(TreeDef definition) {
+  /** Adds a tree, even if an equal one exists. */
+  TreeId add(TreeDef definition) {
     TreeId tree = new TreeId(newId());
     define(tree, definition);
     return tree;

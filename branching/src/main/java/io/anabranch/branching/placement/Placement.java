@@ -1,5 +1,7 @@
 package io.anabranch.branching.placement;
 
+import io.anabranch.model.change.RowMapping;
+import org.jspecify.annotations.Nullable;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.store.TreeId;
@@ -13,8 +15,14 @@ import java.util.Set;
  * The trees that hold one table.
  *
  * @param guards rules for the constraints that the table's source does not already enforce
+ * @param inPlace for a shadow that has its source's rows, what they are read through until the swap
  */
-public record Placement(TreeId rows, Map<IndexId, TreeId> indexes, List<Guard> guards) {
+public record Placement(
+    TreeId rows, Map<IndexId, TreeId> indexes, List<Guard> guards, @Nullable RowMapping inPlace) {
+  public Placement(TreeId rows, Map<IndexId, TreeId> indexes, List<Guard> guards) {
+    this(rows, indexes, guards, null);
+  }
+
   /** A rule tree, and the error of a row for which its condition is false. */
   public record Guard(TreeId tree, SqlState state, String reason) {}
 

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import io.anabranch.model.change.InPlace;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.RowMapping;
@@ -44,6 +45,36 @@ public final class Placer {
   public Placement projected(Table source, TreeId sourceRows, Table target, RowMapping mapping) {
     Map<ColumnId, Expr> values = mapping.valuesById();
     return place(source, target, mapping, sourceRows, expr -> Exprs.substitute(expr, values));
+  }
+
+  /** Does the same, and shares each index of the source that has the wanted entries. */
+  public Placement projected(InPlace change, TreeId sourceRows) {
+    UnaryOperator<Expr> overRows = change::overOldRows;
+    Map<IndexId, TreeId> indexes = new HashMap<>();
+    for (Index index : change.after().indexes()) {
+      indexes.put(
+          index.id(),
+          derive.apply(
+              change.equalIndexes(index).stream()
+                  .map(old -> entries(sourceRows, old, UnaryOperator.identity()))
+                  .findFirst()
+                  .orElseGet(() -> entries(sourceRows, index, overRows))));
+    }
+    return new Placement(sourceRows, indexes, guards(change, sourceRows));
+  }
+
+  List<Placement.Guard> guards(InPlace change, TreeId rows) {
+    List<Placement.Guard> guards = new ArrayList<>();
+    change.narrowings().forEach(value -> failures(rows, value).ifPresent(guards::add));
+    guards.addAll(
+        guards(
+            change.before(),
+            change.after(),
+            change.rows(),
+            change.newChecks(),
+            rows,
+            change::overOldRows));
+    return guards;
   }
 
   /**
@@ -104,6 +135,18 @@ public final class Placer {
     for (Index index : target.indexes()) {
       indexes.put(index.id(), derive.apply(entries(rows, index, overRows)));
     }
+    return new Placement(
+        rows, indexes, guards(source, target, mapping, target.checks(), rows, overRows));
+  }
+
+  /** Returns guards for those of the NOT NULLs and these checks that the source does not enforce. */
+  private List<Placement.Guard> guards(
+      Table source,
+      Table target,
+      RowMapping mapping,
+      List<Check> checks,
+      TreeId rows,
+      UnaryOperator<Expr> overRows) {
     Map<ColumnId, Expr> values = mapping.valuesById();
     List<Placement.Guard> guards = new ArrayList<>();
     for (Column column : target.columns()) {
@@ -119,7 +162,7 @@ public final class Placer {
                     .formatted(column.name(), target.name())));
       }
     }
-    for (Check check : target.checks()) {
+    for (Check check : checks) {
       Expr overSource = Exprs.substitute(check.condition(), values);
       if (source.checks().stream().noneMatch(enforced -> enforced.condition().equals(overSource))) {
         guards.add(
@@ -130,6 +173,6 @@ public final class Placer {
                     .formatted(check.name(), target.name())));
       }
     }
-    return new Placement(rows, indexes, guards);
+    return guards;
   }
 }

@@ -1,5 +1,7 @@
 package io.anabranch.branching.placement;
 
+import java.util.function.UnaryOperator;
+import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -40,27 +42,35 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
 
   /** Returns these tables after a change, with shadows for whatever must be built. */
   public Tables shadow(ForestDraft draft, SchemaChange change) {
-    return shadow(draft, change, false);
+    return shadow(draft, change, false, false);
   }
 
-  /** Does the same, and may leave in place the {@link KeptIndexes}. */
-  Tables shadow(ForestDraft draft, SchemaChange change, boolean keepsIndexes) {
+  /** Does the same, and may keep the {@link KeptIndexes}, or all that is {@link InPlace}. */
+  Tables shadow(ForestDraft draft, SchemaChange change, boolean keepsIndexes, boolean keepsRows) {
     Map<TableId, Placement> next = new HashMap<>(placements);
     for (TableChange table : change.tables()) {
       switch (table) {
         case TableChange.Created(Table after) -> next.put(after.id(), empty(draft, after));
         case TableChange.Dropped(Table before) -> next.remove(before.id());
-        case TableChange.Altered(Table before, Table after, RowMapping rows) -> {
-          next.remove(before.id());
-          Placement source = placement(before.id());
-          Placer placer =
-              new Placer(
-                  keepsIndexes ? new KeptIndexes(draft, source, rows)::derive : draft::derive);
-          next.put(after.id(), placer.stored(before, source.rows(), after, rows));
+        case TableChange.Altered altered -> {
+          next.remove(altered.id());
+          next.put(
+              altered.after().id(),
+              InPlace.of(altered)
+                  .filter(_ -> keepsRows && !altered.rows().isIdentity())
+                  .map(same -> new InPlacePlacer(draft, placement(altered.id()), same).place())
+                  .orElseGet(() -> stored(draft, altered, keepsIndexes)));
         }
       }
     }
     return new Tables(change.applyTo(schema), next);
+  }
+
+  private Placement stored(ForestDraft draft, TableChange.Altered change, boolean keepsIndexes) {
+    Placement source = placement(change.id());
+    RowMapping rows = change.rows();
+    return new Placer(keepsIndexes ? new KeptIndexes(draft, source, rows)::derive : draft::derive)
+        .stored(change.before(), source.rows(), change.after(), rows);
   }
 
   /** Turns shadows into roots. Writes enforce the constraints from now on, so the guards go. */
@@ -68,7 +78,10 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
     Map<TableId, Placement> promoted = new HashMap<>();
     for (Table table : schema.tables()) {
       Placement placement = placement(table.id());
-      draft.define(placement.rows(), new TreeDef.Root(table.layout()));
+      RowMapping inPlace = placement.inPlace();
+      draft.define(
+          placement.rows(),
+          new TreeDef.Root(table.layout(), inPlace == null ? null : InPlace.added(inPlace)));
       table.indexes().forEach(index -> follow(draft, placement, index));
       promoted.put(table.id(), new Placement(placement.rows(), placement.indexes(), List.of()));
     }
@@ -78,12 +91,9 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
   /** Makes an index that was kept follow the new rows. */
   private static void follow(ForestDraft draft, Placement placement, Index index) {
     TreeId tree = placement.index(index.id());
-    if (draft.definition(tree) instanceof TreeDef.Entries kept
-        && !kept.source().equals(placement.rows())) {
-      draft.define(
-          tree,
-          new TreeDef.Entries(
-              placement.rows(), null, index.parts(), index.predicate(), index.unique()));
+    TreeDef wanted = Placer.entries(placement.rows(), index, UnaryOperator.identity());
+    if (!draft.definition(tree).equals(wanted)) {
+      draft.define(tree, wanted);
     }
   }
 

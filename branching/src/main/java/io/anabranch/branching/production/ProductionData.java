@@ -37,8 +37,7 @@ final class ProductionData {
 
     static Step begin(SwitchPlan plan) {
       return new Step(
-          new LogEvent.BuildStarted(plan.change(), plan.loggedId()),
-          Boolean.TRUE.equals(plan.keepsIndexes()));
+          new LogEvent.BuildStarted(plan.change(), plan.loggedId(), plan.keepsRows()), Boolean.TRUE.equals(plan.keepsIndexes()));
     }
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {

@@ -44,8 +44,9 @@ public final class PlacedReader implements TableReader {
   }
 
   public static PlacedReader of(Tables tables, TableId table, StoreReader store) {
+    Placement placement = tables.placement(table);
     return new PlacedReader(
-        tables.schema().table(table), tables.placement(table), Trees.live(store), null);
+        tables.schema().table(table), placement, Trees.live(store), placement.inPlace());
   }
 
   @Override

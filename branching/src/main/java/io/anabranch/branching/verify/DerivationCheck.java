@@ -99,13 +99,18 @@ record DerivationCheck(
         entries.scan(KeyRange.ALL, false),
         entry -> {
           Bytes key = encoder.rowKey(entry.key());
-          if (Optional.ofNullable(rows.get(key))
-              .flatMap(row -> entry(encoder, key, row))
-              .filter(entry.key()::equals)
-              .isEmpty()) {
+          Bytes shown = rows.get(key);
+          if (shown == null
+              ? !isSetAsideOnRead(key)
+              : entry(encoder, key, shown).filter(entry.key()::equals).isEmpty()) {
             findings.add(table, key, BranchRequests.Difference.Kind.EXTRA);
           }
         });
+  }
+
+  /** The index follows the rows that are stored, so it rightly has such a row's entry. */
+  private boolean isSetAsideOnRead(Bytes key) {
+    return base.projection() != null && trees.open(base.placement().rows()).get(key) != null;
   }
 
   private TreeReader source() {

@@ -132,8 +132,8 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
                 .formatted(next, next % 2 == 0 ? "version" : "balance"),
             "DROP INDEX IF EXISTS @by_amount_%d".formatted(old),
             // Large commits and slow COPYs then cross the swap of their own tables.
-            bulk ? "ALTER TABLE @bulk ALTER last TYPE " + width : "",
-            bulk ? "ALTER TABLE @loads ALTER echo TYPE " + width : "")
+            bulk ? "ALTER TABLE @bulk ALTER last TYPE " + width + copied("id", next) : "",
+            bulk ? "ALTER TABLE @loads ALTER echo TYPE " + width + copied("line", next) : "")
         .filter(sql -> !sql.isEmpty())
         .map(this::named)
         .toList();
@@ -219,6 +219,13 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
 
   private static String key(String table, String columns) {
     return ", DROP CONSTRAINT @%s_pkey, ADD PRIMARY KEY (%s)".formatted(table, columns);
+  }
+
+  /** A widening alone would copy no row. */
+  private static String copied(String basis, int generation) {
+    return generation % 2 == 0
+        ? ", DROP COLUMN IF EXISTS copied"
+        : ", ADD COLUMN IF NOT EXISTS copied integer GENERATED ALWAYS AS (%s) STORED".formatted(basis);
   }
 
   private static String stamp(String basis, int generation) {

@@ -114,7 +114,8 @@ public record InPlace(Table before, Table after, RowMapping rows) {
                     && !Conversions.neverNull(overOldRows(column.reference()), before));
   }
 
-  private Expr overOldRows(Expr expr) {
+  /** Writes an expression of the new table over the old one. */
+  public Expr overOldRows(Expr expr) {
     return Exprs.substitute(expr, rows.valuesById());
   }
 

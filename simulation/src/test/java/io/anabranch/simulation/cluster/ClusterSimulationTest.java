@@ -43,6 +43,7 @@ class ClusterSimulationTest {
         "cancelled merge",
         "paused merge",
         "merge held past another",
+        "mixed layouts",
         "slow build",
         "swap without a replica",
         "handover of production",
@@ -74,6 +75,11 @@ class ClusterSimulationTest {
             var developer = new Developer(world, client, ledger, application, director);
             var faults = new Faults(world, cluster, exposure);
             developer.createTables();
+            var predecessor = new Predecessor(world, client, director);
+            boolean mixed = world.chance(0.4);
+            if (mixed) {
+              predecessor.work();
+            }
             application.start();
             director.launch("faults", () -> faults.run(director, FAULTS_LAST));
             var colleague = new Colleague(world, client, director);
@@ -85,6 +91,9 @@ class ClusterSimulationTest {
             faults.stop();
             application.stop();
             developer.audit();
+            if (mixed) {
+              predecessor.audit();
+            }
           });
     }
   }

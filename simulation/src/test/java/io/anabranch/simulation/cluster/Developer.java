@@ -35,6 +35,14 @@ final class Developer {
       CREATE UNIQUE INDEX one_seat_each ON seats (flight, holder)\
       """;
 
+  /** Without this, these tables are altered in place. */
+  private static final String COPIES =
+      """
+      ; ALTER TABLE accounts ALTER COLUMN tier TYPE int USING 7 + id * 0;
+      ALTER TABLE seats ALTER COLUMN aisle TYPE boolean USING seat < 0;
+      ALTER TABLE pages ADD COLUMN folio int GENERATED ALWAYS AS (page + 1) STORED\
+      """;
+
   private static final String NEW_KEY =
       "; ALTER TABLE entries DROP CONSTRAINT entries_pkey, ADD PRIMARY KEY (account, amount, transfer)";
 
@@ -63,6 +71,7 @@ final class Developer {
         CHANGE
             + "; "
             + Publisher.CHANGE
+            + (world.chance(0.5) ? COPIES : "; ALTER TABLE pages DROP COLUMN proof")
             + (world.chance(0.25) ? NEW_KEY : "")
             + (rewrites ? REWRITE : "");
   }

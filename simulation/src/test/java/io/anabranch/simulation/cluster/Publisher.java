@@ -16,7 +16,7 @@ import java.util.TreeSet;
 final class Publisher {
   static final String TABLE =
       """
-      CREATE TABLE IF NOT EXISTS pages (book int, page int, edition int NOT NULL, PRIMARY KEY (book, page));
+      CREATE TABLE IF NOT EXISTS pages (book int, page int, edition int NOT NULL, proof text DEFAULT 'unread', PRIMARY KEY (book, page));
       CREATE UNIQUE INDEX IF NOT EXISTS by_edition ON pages (book, edition, page)\
       """;
   static final String CHANGE = "ALTER TABLE pages ALTER COLUMN edition TYPE bigint";

@@ -65,7 +65,7 @@ final class ShapeEditor {
     }
     forest.trees().forEach((id, definition) -> define(id, definition, forest, staging));
     empty.stream()
-        .filter(id -> old.tree(id) == null && forest.trees().containsKey(id))
+        .filter(id -> forest.trees().containsKey(id) && tree(id).spaces() == null)
         .forEach(id -> completeAsEmpty(id, tree(id).definition()));
     draft.trees().keySet().forEach(this::isCurrent);
     draft.builds().values().stream()
@@ -193,7 +193,7 @@ final class ShapeEditor {
   private boolean isObsolete(Build build) {
     for (Build.Member member : build.members()) {
       Tree tree = draft.trees().get(member.id());
-      if (tree == null || !tree.definition().equals(member.definition())) {
+      if (tree == null || tree.spaces() != null || !tree.definition().equals(member.definition())) {
         return true;
       }
     }

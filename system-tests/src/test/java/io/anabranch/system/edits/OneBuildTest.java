@@ -108,7 +108,7 @@ class OneBuildTest {
   void followsAnotherMergeOfTheTable() throws Exception {
     String other = name + "x";
     cluster.ok("branch", "create", other);
-    cluster.execute(other, sql("ALTER TABLE @ ADD flag boolean"));
+    cluster.execute(other, sql("ALTER TABLE @ ADD flag boolean USING id > 0"));
     try (Failpoint _ = alterAndStopTheBuild()) {
       cluster.merge(other);
       feed("INSERT INTO @ VALUES (4, 22, '4', true)");

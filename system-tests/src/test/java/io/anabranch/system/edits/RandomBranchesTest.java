@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomBranchesTest {
   private static final int STEPS = 60;
+  private static final int LAYOUTS = 8;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("anabranch.lives", 2))
@@ -42,14 +43,47 @@ class RandomBranchesTest {
     }
   }
 
+  /** Each round leaves rows in one more layout, which some rounds then build from. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void rowsOfManyLayoutsAgreeWithPostgres(int seed) throws Exception {
+    RandomSql random = new RandomSql(seed);
+    try (var cluster = TestCluster.start(2, 1);
+        var oracle = new Oracle();
+        var model = new Model(cluster, oracle)) {
+      model.define(random.createTable("t1"));
+      IntStream.range(0, 20)
+          .forEach(_ -> model.write(random.insert(model.productionSchema().table("t1")).sql()));
+      model.createBranch();
+      for (int round = 1; round <= LAYOUTS; round++) {
+        model.mergeAnother(
+            1 + random.below(2),
+            () -> random.editInPlace(random.oneOf(model.productionSchema().tables())));
+        writeToProduction(random, model);
+        model.checkProduction();
+        model.rebase();
+        if (round % 4 == 0) {
+          editBranch(random, model);
+          model.checkBranch();
+          model.mergeBranch();
+          model.checkProduction();
+        }
+        model.checkBranch();
+      }
+    }
+  }
+
+  private static void editBranch(RandomSql random, Model model) {
+    IntStream.range(0, 3)
+        .mapToObj(_ -> random.edit(model.branchSchema()))
+        .filter(sql -> !model.departsFromPostgres(sql))
+        .forEach(model::edit);
+  }
+
   private static void step(RandomSql random, Model model) throws Exception {
     switch (random.below(16)) {
       case 0, 1, 2, 3 -> writeToProduction(random, model);
-      case 4, 5, 6, 7 ->
-          IntStream.range(0, 3)
-              .mapToObj(_ -> random.edit(model.branchSchema()))
-              .filter(sql -> !model.departsFromPostgres(sql))
-              .forEach(model::edit);
+      case 4, 5, 6, 7 -> editBranch(random, model);
       case 8, 9, 10 ->
           IntStream.range(0, 4)
               .mapToObj(_ -> random.oneOf(model.branchSchema().tables()))

@@ -98,6 +98,21 @@ final class RandomSql {
     };
   }
 
+  /** Draws an edit that needs no copy. It often gives a new column the name of a dropped one. */
+  String editInPlace(Table table) {
+    String alter = "ALTER TABLE " + table.name() + " ";
+    int count = table.columns().size();
+    Column column = oneOf(table.columns());
+    int choice = below(5);
+    if (choice < 2 && count > 3) {
+      String name = name(table.columns().get(2 + below(count - 2)));
+      return alter + "DROP COLUMN " + name + oneOf("", ", ADD COLUMN " + columnDefinition(name));
+    }
+    return choice == 2 && (column.type().isInteger() || column.type().kind() == Type.Kind.VARCHAR)
+        ? alter + "ALTER COLUMN %s TYPE %s".formatted(name(column), column.type().isText() ? "text" : "bigint")
+        : alter + "ADD COLUMN IF NOT EXISTS " + columnDefinition(oneOf(COLUMN_NAMES));
+  }
+
   private String action(Table table) {
     Column column =
         table.columns().size() > 2
