@@ -184,14 +184,14 @@ public final class BranchRole implements ShardRole {
             batch,
             id,
             branch -> {
-  if (Boolean.TRUE.equals(plan.keepsRows())) {
-    branch.keepRows();
-  }
-  branch.beginSwitch(
-                    plan.change(),
-                    Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor"),
-                    plan.defersBuild());
-});
+              if (Boolean.TRUE.equals(plan.keepsRows())) {
+                branch.keepRows();
+              }
+              branch.beginSwitch(
+                  plan.change(),
+                  Objects.requireNonNull(plan.anchor(), "a branch's switch needs an anchor"),
+                  plan.defersBuild());
+            });
     if (leadership != null) {
       // The switch may be anchored at a swap that the mirror has yet to read.
       leadership.feeder().hurry();

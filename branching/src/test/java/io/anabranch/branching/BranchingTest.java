@@ -190,7 +190,8 @@ final class BranchingTest {
     mergeOther("ALTER TABLE t DROP v");
     mergeOther("ALTER TABLE t ADD v text");
     pair.put(PRODUCTION, "4,40,d");
-    assertThat(pair.rows(PRODUCTION)).containsExactly("1,30,null", "2,20,null", "3,10,null", "4,40,d");
+    assertThat(pair.rows(PRODUCTION))
+        .containsExactly("1,30,null", "2,20,null", "3,10,null", "4,40,d");
     assertHolds(pair.branch(), "1,30,null", "2,20,null", "3,10,null", "4,40,d");
     assertHolds(branch, "1,30,a", "2,20,b", "3,10,c");
   }

@@ -25,8 +25,8 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Lives one random life on shards that alter tables in place and on shards that copy them. Production
- * and every branch must show the same on both. {@code -Dseeds=N} runs more seeds.
+ * Lives one random life on shards that alter tables in place and on shards that copy them.
+ * Production and every branch must show the same on both. {@code -Dseeds=N} runs more seeds.
  */
 final class InPlaceModelTest {
   @TempDir Path folder;
@@ -107,13 +107,14 @@ final class InPlaceModelTest {
         case 5, 6, 7, 8 -> "ALTER TABLE t ALTER " + name + " TYPE " + wider(column.type());
         case 9 -> "CREATE INDEX ON t (" + name + ")";
         case 10 ->
-            any(
-                    text
-                        ? List.of("CREATE INDEX ON t (upper(@))", "CREATE INDEX ON t (k) WHERE @ = 'x'")
-                        : List.of("CREATE INDEX ON t ((@ / 2))", "CREATE INDEX ON t (k) WHERE @ > 2"))
+            any(text
+                    ? List.of("CREATE INDEX ON t (upper(@))", "CREATE INDEX ON t (k) WHERE @ = 'x'")
+                    : List.of("CREATE INDEX ON t ((@ / 2))", "CREATE INDEX ON t (k) WHERE @ > 2"))
                 .replace("@", name);
         case 11 ->
-            name.equals("k") ? "CREATE INDEX ON t (k DESC)" : "CREATE UNIQUE INDEX ON t (k, " + name + ")";
+            name.equals("k")
+                ? "CREATE INDEX ON t (k DESC)"
+                : "CREATE UNIQUE INDEX ON t (k, " + name + ")";
         case 12 ->
             "ALTER TABLE t ADD CHECK (%s <> %s)"
                 .formatted(name, text ? "'no'" : id.equals(PRODUCTION) ? "-1" : "5");

@@ -1,6 +1,5 @@
 package io.anabranch.branching;
 
-import io.anabranch.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -34,6 +33,7 @@ import io.anabranch.shard.role.TableReader;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import io.anabranch.store.Storage;
+import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -307,7 +307,15 @@ final class ShardPair implements AutoCloseable {
     return change(
         id,
         new SwitchPlan(
-            schema(id).version(), change, anchor, null, null, defersBuilds && anchor != null, true, null, keepsRows));
+            schema(id).version(),
+            change,
+            anchor,
+            null,
+            null,
+            defersBuilds && anchor != null,
+            true,
+            null,
+            keepsRows));
   }
 
   private List<Misfit> change(DatabaseId id, SwitchPlan plan) {

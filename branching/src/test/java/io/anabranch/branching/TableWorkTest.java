@@ -2,9 +2,9 @@ package io.anabranch.branching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
-import io.anabranch.branching.log.LogEvent;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableWork;
 import io.anabranch.sql.edit.EditContext;

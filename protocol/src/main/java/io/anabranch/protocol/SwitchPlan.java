@@ -49,7 +49,8 @@ public record SwitchPlan(
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
-    return new SwitchPlan(fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null);
+    return new SwitchPlan(
+        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null);
   }
 
   /** Returns the switch for DDL on production, which needs the tables that it changes empty. */
@@ -68,7 +69,15 @@ public record SwitchPlan(
 
   private SwitchPlan copy(long version, @Nullable Overlap others) {
     return new SwitchPlan(
-        version, change, anchor, mustBeEmpty, discardsOwnRows, defersBuild, keepsIndexes, others, keepsRows);
+        version,
+        change,
+        anchor,
+        mustBeEmpty,
+        discardsOwnRows,
+        defersBuild,
+        keepsIndexes,
+        others,
+        keepsRows);
   }
 
   /**

@@ -45,8 +45,8 @@ public interface Batch {
   void reshape(Forest forest);
 
   /**
-   * Vouches that a derived tree of this batch's reshape has no entry and no misfit, so that
-   * it is complete without a build.
+   * Vouches that a derived tree of this batch's reshape has no entry and no misfit, so that it is
+   * complete without a build.
    */
   void vouchEmpty(TreeId tree);
 

@@ -17,8 +17,8 @@ public interface TreeReader {
   long count();
 
   /**
-   * Returns an order-free hash of all entries, in constant time. Replicas agree on that of a built
-   * tree. That of a root also covers dropped values, which each replica purges in its own time.
+   * Returns an order-free hash of all entries, in constant time. Replicas agree on it, so for rows
+   * that have lost a column in place, which each replica purges in its own time, it is their count.
    */
   long digest();
 

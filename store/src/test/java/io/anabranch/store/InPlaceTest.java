@@ -94,10 +94,10 @@ class InPlaceTest {
   }
 
   @Test
-  void replicasThatPurgedAtDifferentTimesBuildTheSameTrees() {
+  void replicasThatPurgedAtDifferentTimesHaveTheSameDigests() {
     try (Replica early = new Replica(folder.resolve("early"));
         Replica late = new Replica(folder.resolve("late"))) {
-      List<Long> digests = new ArrayList<>();
+      List<List<Long>> digests = new ArrayList<>();
       for (Replica replica : List.of(early, late)) {
         Table table = new Table(replica, new SplittableRandom(2));
         table.write(300);
@@ -107,10 +107,12 @@ class InPlaceTest {
         if (replica == early) {
           Replica.until(replica.store::settled);
         }
+        table.add();
         table.write(100);
+        long root = replica.ask(store -> store.tree(ROOT, null).digest());
         TreeId copy = table.copy(null, table.shown);
         replica.await(List.of(copy));
-        digests.add(replica.ask(store -> store.tree(copy, null).digest()));
+        digests.add(List.of(root, replica.ask(store -> store.tree(copy, null).digest())));
       }
       assertThat(digests.getFirst()).isEqualTo(digests.getLast());
     }

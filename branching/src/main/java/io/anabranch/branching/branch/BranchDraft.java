@@ -1,8 +1,8 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.branching.placement.Placement;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.SchemaChange;
@@ -68,7 +68,10 @@ public final class BranchDraft {
   /** Returns a branch with the mirror's schema and no edits. It needs no tree to be built. */
   public static Branch unedited(Workbench bench, Tables mirror) {
     SwitchPlan.Anchor anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE);
-    Base base = bench.plan(bench.livePlanner(false), mirror, anchor, mirror.schema(), Map.of()).orElseThrow();
+    Base base =
+        bench
+            .plan(bench.livePlanner(false), mirror, anchor, mirror.schema(), Map.of())
+            .orElseThrow();
     return new Branch(
         0,
         0,
@@ -203,7 +206,8 @@ public final class BranchDraft {
     }
     Optional<Base> next =
         planLive(mirror, untouched(base, change))
-            .flatMap(planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
+            .flatMap(
+                planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
       fed = next.get();
     } else {
@@ -316,7 +320,17 @@ public final class BranchDraft {
                   : withoutTargets(hold.base()));
     }
     Branch next =
-        new Branch(startPosition, cutId, paused, anchor, overlay, fed, hold, catchUp, planned, keepsRows ? true : null);
+        new Branch(
+            startPosition,
+            cutId,
+            paused,
+            anchor,
+            overlay,
+            fed,
+            hold,
+            catchUp,
+            planned,
+            keepsRows ? true : null);
     HiddenKeys.carryOver(bench, original, next);
     return next;
   }
@@ -357,7 +371,8 @@ public final class BranchDraft {
         live = plan(change, bench.livePlanner(keepsRows), mirror, fed, true);
       }
       if (live.isEmpty() && hold != null) {
-        held = plan(change, hold.planner(bench.draft(), keepsRows), hold.mirror(), hold.base(), false);
+        held =
+            plan(change, hold.planner(bench.draft(), keepsRows), hold.mirror(), hold.base(), false);
       }
     }
     Base next = live.orElse(held.orElse(null));

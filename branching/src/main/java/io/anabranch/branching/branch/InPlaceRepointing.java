@@ -1,7 +1,7 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Fallibility;
+import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.model.change.RowMapping;
@@ -16,11 +16,11 @@ import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -56,7 +56,7 @@ final class InPlaceRepointing {
     }
     RowMapping mapping = back.rows().then(base.mapping());
     Placement placement = base.placement();
-    Map<TreeId, TreeDef> redefined = new HashMap<>();
+    Map<TreeId, TreeDef> redefined = new TreeMap<>(ForestDraft.BY_ID);
     for (TreeId tree : placement.trees()) {
       if (production.trees().contains(tree)) {
         if (readsNewColumn(tree)) {
@@ -70,10 +70,7 @@ final class InPlaceRepointing {
         redefined.put(tree, definition.get());
       }
     }
-    placement.trees().stream()
-        .filter(redefined::containsKey)
-        .sorted(ForestDraft.BY_ID)
-        .forEach(tree -> bench.draft().define(tree, redefined.get(tree)));
+    redefined.forEach(bench.draft()::define);
     List<Placement.Guard> guards = new ArrayList<>(placement.guards());
     guards.addAll(newGuards(table, read));
     return Optional.of(
@@ -123,11 +120,12 @@ final class InPlaceRepointing {
    * which production enforces. Every row had those types until now, so none needs a scan.
    */
   private List<Placement.Guard> newGuards(Table table, Set<ColumnId> read) {
-    Placer placer = new Placer(rule -> {
-      TreeId tree = bench.draft().derive(rule);
-      bench.batch().vouchEmpty(tree);
-      return tree;
-    });
+    Placer placer =
+        new Placer(rule -> {
+          TreeId tree = bench.draft().derive(rule);
+          bench.batch().vouchEmpty(tree);
+          return tree;
+        });
     Stream<Expr> values =
         change.before().columns().stream()
             .filter(column -> read.contains(column.id()))

@@ -113,7 +113,8 @@ final class PendingView {
       return _ -> false;
     }
     if (present.placement().rows().equals(present.sourceRows())) {
-      // The rows are production's own, so each has its key there, even one that cannot be converted.
+      // The rows are production's own, so each has its key there, even one that cannot be
+      // converted.
       return key -> misfits.contains(key, () -> Optional.of(key));
     }
     TreeReader sourceRows = presentTrees.open(present.sourceRows());

@@ -1,7 +1,6 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.branching.placement.Fallibility;
-import io.anabranch.model.schema.Table;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -11,6 +10,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Table;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.Collections;

@@ -1,11 +1,11 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.InPlace;
 import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
+import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;

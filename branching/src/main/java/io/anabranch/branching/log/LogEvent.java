@@ -23,7 +23,8 @@ public sealed interface LogEvent {
    * @param keepsRows true if no table is copied where no stored byte must change
    */
   @WireTag(0x48ffc4)
-  record BuildStarted(SchemaChange change, @Nullable Long switchId, @Nullable Boolean keepsRows) implements LogEvent {}
+  record BuildStarted(SchemaChange change, @Nullable Long switchId, @Nullable Boolean keepsRows)
+      implements LogEvent {}
 
   /** Production gave up the build. */
   @WireTag(0xc5e735)

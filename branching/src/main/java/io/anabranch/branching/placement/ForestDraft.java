@@ -1,6 +1,5 @@
 package io.anabranch.branching.placement;
 
-import java.util.Optional;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 

@@ -1,15 +1,8 @@
 package io.anabranch.branching.placement;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.anabranch.model.change.InPlace;
-import io.anabranch.model.change.RowMapping;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
-import io.anabranch.model.schema.Table;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
@@ -19,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Places the shadow of a table whose rows stay where they are. Until the swap it is the old rows,
- * translated on each read, and a new index or rule follows those. The swap only redefines the trees.
+ * translated on each read, and a new index or rule follows those. The swap only redefines the
+ * trees.
  */
 final class InPlacePlacer {
   private final ForestDraft draft;

@@ -1,8 +1,7 @@
 package io.anabranch.branching.placement;
 
-import io.anabranch.model.change.RowMapping;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.store.TreeId;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The trees that hold one table.

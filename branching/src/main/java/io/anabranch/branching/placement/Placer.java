@@ -1,8 +1,8 @@
 package io.anabranch.branching.placement;
 
-import io.anabranch.model.change.InPlace;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
+import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Expr;
@@ -139,7 +139,9 @@ public final class Placer {
         rows, indexes, guards(source, target, mapping, target.checks(), rows, overRows));
   }
 
-  /** Returns guards for those of the NOT NULLs and these checks that the source does not enforce. */
+  /**
+   * Returns guards for those of the NOT NULLs and these checks that the source does not enforce.
+   */
   private List<Placement.Guard> guards(
       Table source,
       Table target,

@@ -93,7 +93,9 @@ public record ProductionTables(
   /** Starts a switch, whose shadows may keep the indexes that the change does not touch. */
   public ProductionTables begin(
       LogEvent.BuildStarted started, ForestDraft draft, boolean keepsIndexes) {
-    Tables after = current.shadow(draft, started.change(), keepsIndexes, Boolean.TRUE.equals(started.keepsRows()));
+    Tables after =
+        current.shadow(
+            draft, started.change(), keepsIndexes, Boolean.TRUE.equals(started.keepsRows()));
     List<Shadow> all = shadowsBut(started.switchId());
     all.add(new Shadow(started.change(), after, started.switchId()).withoutOtherTables());
     return with(current, all);
@@ -105,7 +107,9 @@ public record ProductionTables(
     for (Shadow pending : shadows()) {
       boolean keepsRows =
           pending.placements().values().stream().anyMatch(table -> table.inPlace() != null);
-      next = next.after(new LogEvent.BuildStarted(pending.change(), pending.switchId(), keepsRows), draft);
+      next =
+          next.after(
+              new LogEvent.BuildStarted(pending.change(), pending.switchId(), keepsRows), draft);
     }
     return next;
   }

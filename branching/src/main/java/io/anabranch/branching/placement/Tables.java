@@ -1,6 +1,5 @@
 package io.anabranch.branching.placement;
 
-import java.util.function.UnaryOperator;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** A schema whose tables are written: production's, a mirror's, or a branch's own rows. */
 public record Tables(Schema schema, Map<TableId, Placement> placements) {

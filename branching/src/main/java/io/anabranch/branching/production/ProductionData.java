@@ -37,7 +37,8 @@ final class ProductionData {
 
     static Step begin(SwitchPlan plan) {
       return new Step(
-          new LogEvent.BuildStarted(plan.change(), plan.loggedId(), plan.keepsRows()), Boolean.TRUE.equals(plan.keepsIndexes()));
+          new LogEvent.BuildStarted(plan.change(), plan.loggedId(), plan.keepsRows()),
+          Boolean.TRUE.equals(plan.keepsIndexes()));
     }
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {

@@ -225,7 +225,8 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
   private static String copied(String basis, int generation) {
     return generation % 2 == 0
         ? ", DROP COLUMN IF EXISTS copied"
-        : ", ADD COLUMN IF NOT EXISTS copied integer GENERATED ALWAYS AS (%s) STORED".formatted(basis);
+        : ", ADD COLUMN IF NOT EXISTS copied integer GENERATED ALWAYS AS (%s) STORED"
+            .formatted(basis);
   }
 
   private static String stamp(String basis, int generation) {

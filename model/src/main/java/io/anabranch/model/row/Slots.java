@@ -59,15 +59,6 @@ public record Slots(List<Slot> slots, List<ColumnId> shown) {
     return new Slots(next, wanted);
   }
 
-  /** Returns the slots once no row has a dropped value, and so none has an unused last slot. */
-  public Slots purged() {
-    int end = slots.size();
-    while (slots.get(end - 1).column() == null) {
-      end--;
-    }
-    return new Slots(slots.subList(0, end), shown);
-  }
-
   public long dropped() {
     return slots.stream().filter(slot -> slot.column() == null).count();
   }

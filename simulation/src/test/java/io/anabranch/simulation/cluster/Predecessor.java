@@ -60,7 +60,8 @@ final class Predecessor {
   }
 
   void audit() {
-    var rows = client.insist(Ledger.PRODUCTION, sql -> sql.run("SELECT ink, legacy IS NULL FROM pages"));
+    var rows =
+        client.insist(Ledger.PRODUCTION, sql -> sql.run("SELECT ink, legacy IS NULL FROM pages"));
     world.check(
         rows.stream().allMatch(List.of("3", "t")::equals),
         "old rows have a new column's default, and a dropped value never comes back",

@@ -47,14 +47,16 @@ public final class Reading implements Snapshot {
           spaces.form(),
           new Live(spaces.entries(), spaces.slots()),
           new Live(spaces.misfits()),
-          new Live(spaces.claims()));
+          new Live(spaces.claims()),
+          spaces.slots());
     }
     Freeze.Held held = shape.held(id, at);
     return new StoredTree(
         held.form(),
         new Past(held.entries(), held.slots()),
         new Past(held.misfits(), null),
-        new Past(held.claims(), null));
+        new Past(held.claims(), null),
+        held.slots());
   }
 
   @Override

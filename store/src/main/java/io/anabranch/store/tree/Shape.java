@@ -19,6 +19,7 @@ import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PMap;
+import org.pcollections.PSet;
 
 /**
  * Every tree, freeze and build of a store at one moment. It is immutable, so snapshots share it.
@@ -33,6 +34,7 @@ public final class Shape {
   final PMap<Long, Build> builds;
   final PMap<TreeId, Effort> efforts;
   final PMap<TreeId, Build> buildsByMember;
+  final PSet<TreeId> unpurged;
   final SpaceUses uses;
   final Outline outline;
 
@@ -42,6 +44,7 @@ public final class Shape {
     builds = draft.builds();
     efforts = draft.efforts();
     buildsByMember = draft.buildsByMember();
+    unpurged = draft.unpurged();
     uses = draft.uses();
     outline = draft.outline();
   }
@@ -56,14 +59,12 @@ public final class Shape {
    * purged row, and a build checks the stored rows against their tally, so both put that off.
    */
   public boolean canPurge(TreeId id) {
-    Tree tree = trees.get(id);
-    Spaces spaces = tree == null ? null : tree.spaces();
-    return spaces != null && spaces.unpurgedFrom() != null && uses.hasOneUser(spaces.entries());
+    return unpurged.contains(id) && uses.hasOneUser(complete(id).entries());
   }
 
   /** Returns a tree that {@link #canPurge}, if there is one. */
   public Optional<TreeId> nextToPurge() {
-    return trees.keySet().stream().filter(this::canPurge).findFirst();
+    return unpurged.stream().filter(this::canPurge).findFirst();
   }
 
   public Collection<Build> builds() {

@@ -16,7 +16,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
+import org.pcollections.PSet;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * The records of the next shape, and which of them differ from the last. Putting null removes a
@@ -34,6 +36,7 @@ final class ShapeDraft {
   private PMap<Long, Build> builds = TreePMap.empty();
   private PMap<TreeId, Effort> efforts = HashTreePMap.empty();
   private PMap<TreeId, Build> buildsByMember = HashTreePMap.empty();
+  private PSet<TreeId> unpurged = TreePSet.empty(Comparator.comparingLong(TreeId::value));
   private SpaceUses uses = SpaceUses.NONE;
   private @Nullable Outline outline;
 
@@ -45,6 +48,7 @@ final class ShapeDraft {
     builds = shape.builds;
     efforts = shape.efforts;
     buildsByMember = shape.buildsByMember;
+    unpurged = shape.unpurged;
     uses = shape.uses;
     outline = shape.outline;
   }
@@ -69,6 +73,10 @@ final class ShapeDraft {
     return buildsByMember;
   }
 
+  PSet<TreeId> unpurged() {
+    return unpurged;
+  }
+
   SpaceUses uses() {
     return uses;
   }
@@ -87,6 +95,9 @@ final class ShapeDraft {
     }
     replace(SpaceUses.Use.of(old), SpaceUses.Use.of(tree));
     trees = put(trees, id, tree, changedTrees);
+    Spaces spaces = tree == null ? null : tree.spaces();
+    unpurged =
+        spaces != null && spaces.unpurgedFrom() != null ? unpurged.plus(id) : unpurged.minus(id);
   }
 
   void putFreeze(FreezeId id, @Nullable Freeze freeze) {

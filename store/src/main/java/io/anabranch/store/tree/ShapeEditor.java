@@ -170,7 +170,7 @@ final class ShapeEditor {
 
   void purged(TreeId id, @Nullable Bytes to) {
     Tree tree = tree(id);
-    Spaces spaces = old.complete(id).purgedTo(Objects.requireNonNull(tree.layout()), to);
+    Spaces spaces = old.complete(id).purgedTo(to);
     draft.putTree(id, new Tree(tree.definition(), spaces, tree.redefined()));
   }
 

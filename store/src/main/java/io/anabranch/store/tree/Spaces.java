@@ -11,7 +11,6 @@ import io.anabranch.store.TreeDef;
 import io.anabranch.store.rocks.Space;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -70,18 +69,18 @@ public record Spaces(
   Spaces under(Layout old, Layout layout, Map<ColumnId, Expr.Constant> added) {
     Slots present = slots == null ? Slots.of(old) : slots;
     Slots next = present.under(layout, added);
-    return with(layout, next, next.dropped() > present.dropped() ? Bytes.EMPTY : unpurgedFrom);
+    return new Spaces(
+        form,
+        entries,
+        misfits,
+        claims,
+        next.equals(Slots.of(layout)) ? null : next,
+        next.dropped() > present.dropped() ? Bytes.EMPTY : unpurgedFrom);
   }
 
   /** Records that no row before a key, or for null no row at all, holds a dropped value. */
-  Spaces purgedTo(Layout layout, @Nullable Bytes key) {
-    Slots present = Objects.requireNonNull(slots);
-    return with(layout, key == null ? present.purged() : present, key);
-  }
-
-  private Spaces with(Layout layout, Slots next, @Nullable Bytes unpurged) {
-    return new Spaces(
-        form, entries, misfits, claims, next.equals(Slots.of(layout)) ? null : next, unpurged);
+  Spaces purgedTo(@Nullable Bytes key) {
+    return new Spaces(form, entries, misfits, claims, slots, key);
   }
 
   /** Returns whether the row with a key may hold dropped values. */

@@ -6,6 +6,7 @@ import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.row.Slots;
 import io.anabranch.store.TreeMisfit;
 import io.anabranch.store.TreeReader;
 import io.anabranch.store.rocks.Keys;
@@ -16,7 +17,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Presents the three spaces of a tree, live or frozen, as one tree. */
-record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims) implements TreeReader {
+record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims, @Nullable Slots slots)
+    implements TreeReader {
   /** One readable space. */
   interface Part {
     @Nullable Bytes get(Bytes key);
@@ -46,7 +48,7 @@ record StoredTree(Spaces.Form form, Part entries, Part reasons, Part claims) imp
 
   @Override
   public long digest() {
-    return entries.tally().digest();
+    return slots != null && slots.dropped() > 0 ? count() : entries.tally().digest();
   }
 
   @Override

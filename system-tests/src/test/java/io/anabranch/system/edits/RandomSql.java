@@ -109,7 +109,9 @@ final class RandomSql {
       return alter + "DROP COLUMN " + name + oneOf("", ", ADD COLUMN " + columnDefinition(name));
     }
     return choice == 2 && (column.type().isInteger() || column.type().kind() == Type.Kind.VARCHAR)
-        ? alter + "ALTER COLUMN %s TYPE %s".formatted(name(column), column.type().isText() ? "text" : "bigint")
+        ? alter
+            + "ALTER COLUMN %s TYPE %s"
+                .formatted(name(column), column.type().isText() ? "text" : "bigint")
         : alter + "ADD COLUMN IF NOT EXISTS " + columnDefinition(oneOf(COLUMN_NAMES));
   }
 
