@@ -15,6 +15,10 @@ import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,12 +34,17 @@ class MigrationToolsTest {
   @TempDir private static Path folder;
   private static ApiClient api;
 
+  @AutoClose("shutdownNow")
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
   private final List<String> branches = new ArrayList<>();
 
   @BeforeAll
   static void installNodeTools() throws Exception {
     api = Control.client(cluster);
-    Files.copy(Migrator.PROJECTS.resolve("package.json"), folder.resolve("package.json"));
+    for (String file : List.of("package.json", "package-lock.json")) {
+      Files.copy(Migrator.PROJECTS.resolve(file), folder.resolve(file));
+    }
     Program.npmInstall(cluster.url(PRODUCTION), folder);
   }
 
@@ -47,15 +56,19 @@ class MigrationToolsTest {
     String first = branch("first");
     assertThat(tool.migrate(cluster.url(first), project)).isEqualTo(2);
     release(first);
-    cluster.execute(PRODUCTION, "INSERT INTO people (name) VALUES ('Ada')");
+    cluster.execute(PRODUCTION, "INSERT INTO people (name) VALUES ('0')");
 
     tool.install(project, true);
     String second = branch("second");
+    var released = new AtomicBoolean();
+    Future<Integer> updates = threads.submit(() -> renameUntil(released));
     assertThat(tool.migrate(cluster.url(second), project)).isEqualTo(1);
     release(second);
+    released.set(true);
+    int last = updates.get();
     assertThat(cluster.ok("record-migrations", second).get("statements")).isEmpty();
     assertThat(cluster.query(PRODUCTION, "SELECT id, name, age FROM people"))
-        .containsExactly("1|Ada|7");
+        .containsExactly("1|" + last + "|7");
     assertThat(tool.migrate(cluster.url(branch("next")), project)).isZero();
     assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();
 
@@ -132,6 +145,18 @@ class MigrationToolsTest {
     try (Connection connection = postgres.connect()) {
       Sql.execute(
           connection, "DROP SCHEMA IF EXISTS public, drizzle CASCADE", "CREATE SCHEMA public");
+    }
+  }
+
+  /** Keeps writing the table that is being migrated, and returns how many writes there were. */
+  private static int renameUntil(AtomicBoolean done) throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      int count = 0;
+      for (; !done.get(); count++) {
+        Sql.execute(connection, "UPDATE people SET name = name::int + 1 WHERE id = 1");
+        Thread.sleep(5);
+      }
+      return count;
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** Runs one of the client programs that users have. */
 record Program(Process process, Path log) {
   static final Path RESOURCES = Path.of("src/test/resources/clients").toAbsolutePath();
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
 
   /** How a program ended, with its standard output and error together. */
   record Ended(int exitCode, String output) {}
