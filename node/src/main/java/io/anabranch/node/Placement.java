@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads each shard's replicas over zones, and replicas and leaders evenly over nodes. Every node
@@ -30,6 +31,17 @@ public final class Placement {
         place(config, Cluster.PRODUCTION),
         place(config, Cluster.BRANCH),
         config.catalogNodes().stream().map(NodeConfig::id).sorted().map(NodeId::new).toList());
+  }
+
+  /**
+   * Returns whom a node should pass a shard's lead to, or null if it may keep it. A node that holds
+   * only one of several shards cannot lead more than its share, and the replica that the lead has
+   * left is often the slowest.
+   */
+  static @Nullable NodeId preferredLeader(List<List<NodeId>> shards, int shard, NodeId self) {
+    NodeId first = shards.get(shard).getFirst();
+    long held = shards.stream().filter(replicas -> replicas.contains(self)).count();
+    return held == 1 && shards.size() > 1 && !self.equals(first) ? null : first;
   }
 
   public static NodeKind kindOf(NodeConfig node) {

@@ -99,7 +99,7 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
             shard,
             Placement.kindOf(node.config()),
             replicas,
-            replicas.get(shard).getFirst());
+            Placement.preferredLeader(replicas, shard, new NodeId(node.config().id())));
     return ShardServer.start(
         config, node.transport(), node.scheduler(), storage, host -> role(node, host));
   }

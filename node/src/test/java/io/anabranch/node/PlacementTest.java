@@ -47,6 +47,18 @@ class PlacementTest {
     return ClusterConfig.read(Files.writeString(folder.resolve("cluster.toml"), text));
   }
 
+  @Test
+  void onlyANodeThatCouldLeadMoreThanItsShareGivesTheLeadBack() throws IOException {
+    List<List<NodeId>> apart = Placement.of(cluster(2, 6, 3)).production();
+    NodeId first = apart.getFirst().getFirst();
+    assertThat(Placement.preferredLeader(apart, 0, first)).isEqualTo(first);
+    assertThat(Placement.preferredLeader(apart, 0, apart.getFirst().getLast())).isNull();
+
+    List<List<NodeId>> shared = Placement.of(cluster(2, 3, 3)).production();
+    assertThat(Placement.preferredLeader(shared, 0, shared.getFirst().getLast()))
+        .isEqualTo(shared.getFirst().getFirst());
+  }
+
   @ParameterizedTest
   @CsvSource({"4,3", "48,12", "48,48", "48,144", "12,9"})
   void spreadsReplicasOverZonesAndLeadersOverNodes(int shards, int nodes) throws IOException {

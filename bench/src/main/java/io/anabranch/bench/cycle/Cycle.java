@@ -31,6 +31,7 @@ public final class Cycle implements AutoCloseable {
   private static final Duration AFTERMATH = Duration.ofSeconds(1);
 
   private static final Duration LONGEST_SETTLING = Duration.ofMinutes(10);
+  private static final Duration LONGEST_WAIT_TO_START = Duration.ofMinutes(1);
 
   /**
    * What a cycle measured by itself. The load's latencies are in its logs.
@@ -91,7 +92,7 @@ public final class Cycle implements AutoCloseable {
     try (ClusterWatch watch = new ClusterWatch(cluster.api());
         Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {
       // What earlier work left to do must not count as the usual latency.
-      watch.awaitSettled(System.currentTimeMillis(), LONGEST_SETTLING);
+      watch.awaitSettled(System.currentTimeMillis(), LONGEST_WAIT_TO_START);
       timeline.idle(warmUp, idle);
       long startMillis =
           timeline
