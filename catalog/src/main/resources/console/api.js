@@ -9,10 +9,11 @@ export const session = {
 };
 
 export class Problem extends Error {
-  constructor({ kind, message, waivers }) {
+  constructor({ kind, message, waivers, misfits }) {
     super(message);
     this.kind = kind;
     this.waivers = waivers ?? [];
+    this.misfits = misfits ?? [];
   }
 }
 
@@ -37,6 +38,13 @@ async function call(method, path, body) {
 
 export const get = (...path) => call("GET", path);
 export const post = (path, body) => call("POST", path, body);
+
+/** Waits for an operation to end, and throws its problem if it has one. */
+export async function follow(started) {
+  let operation = started;
+  while (!operation.finished) operation = await get("operations", started.id);
+  if (operation.problem) throw new Problem(operation.problem);
+}
 
 /** Resolves to null if the answer is one of the given kinds of problem. */
 export function unless(kinds, answer) {

@@ -1,10 +1,12 @@
 // The commands that a merge's state and the user's roles allow, and the questions that guard them.
 
-import { post } from "./api.js";
+import { follow, post } from "./api.js";
 import { h } from "./dom.js";
 import { note, quiet } from "./widgets.js";
 
-const ENDED = ["merged", "cancelled", "refused"];
+const ENDED = ["merged", "reverted", "cancelled", "refused"];
+
+const NAMED_ROWS = 10;
 
 const WAIVERS = {
   without_rows: "Request the merge without the backfilled values? Production will not get them.",
@@ -51,6 +53,27 @@ async function requestMerge(name) {
   }
 }
 
+/** Asks how to revert, and shows the rows that block it. */
+async function revertMerge(name) {
+  const fills = h("textarea", { name: "fill", rows: 2, placeholder: "column = expression" });
+  const discard = h("input", { type: "checkbox", name: "discard" });
+  const agreed = await confirmed(
+    h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
+    h("label", {}, "Values for dropped columns in rows inserted since, one column a line", fills),
+    h("label", {}, discard, " Discard what was written to added columns and tables"),
+  );
+  if (!agreed) return;
+  const fill = fills.value.split("\n").filter((line) => line.trim());
+  try {
+    await follow(await post(["branches", name, "merge", "revert"], { fill, discard_new_data: discard.checked }));
+  } catch (problem) {
+    const rows = (problem.misfits ?? [])
+      .slice(0, NAMED_ROWS)
+      .map(({ table, key, reason }) => `\n${table} ${JSON.stringify(key)}: ${reason}`);
+    throw new Error(problem.message + rows.join(""));
+  }
+}
+
 export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
 
 export function commands(name, merge, diff, { me, may, act, busy }) {
@@ -91,8 +114,23 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
     ];
   }
 
-  if (hasEnded(merge)) return request();
-  if (!may("approver") && ![merge.owner, merge.requested_by].includes(me)) {
+  async function finish() {
+    const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
+    if (await confirmed(h("p", {}, question))) await follow(await post(["branches", name, "merge", "finish"], {}));
+  }
+
+  const isSteward = merge && (may("approver") || [merge.owner, merge.requested_by].includes(me));
+  if (hasEnded(merge)) {
+    return [
+      request(),
+      isSteward &&
+        merge.revertible_until && [
+          button("Revert", () => act(() => revertMerge(name))),
+          button("Finish", () => act(finish)),
+        ],
+    ];
+  }
+  if (!isSteward) {
     return quiet(`Only ${merge.owner}, who owns the branch, its requester or an approver can move it on.`);
   }
   const conflict = diff.conflicts.length > 0 && quiet("It conflicts with production.");

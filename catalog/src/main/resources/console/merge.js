@@ -33,7 +33,7 @@ function summary(merge) {
 }
 
 function shardProgress(merge) {
-  const built = ["ready", "blocked", "swapping", "merged"].includes(merge.state);
+  const built = ["ready", "blocked", "swapping", "merged", "reverted"].includes(merge.state);
   const share = (shard) => (built ? 1 : shard.rows_copied / Math.max(1, shard.rows_total));
   const columns = [
     ["Shard", (shard) => shard.shard],
@@ -68,6 +68,8 @@ export function mergeCard(name, merge, diff, context) {
         hasEnded(merge) &&
           diff.changes.length > 0 &&
           note("warn", "That was the last merge. The changes below are not merged."),
+        merge.revertible_until &&
+          quiet(`It can be reverted until ${new Date(merge.revertible_until).toLocaleString()}.`),
         merge.slowest_shard && outlook(merge),
         merge.stalled && note("bad", merge.stalled),
         merge.own_rows.map(({ table, rows }) =>

@@ -164,7 +164,23 @@ public final class ApiClient {
   }
 
   public MergeStatus applyMerge(String branch, boolean postponeSwap) {
-    return call(Endpoint.MERGE_APPLY, branch, new Messages.Apply(postponeSwap));
+    return applyMerge(branch, postponeSwap, null);
+  }
+
+  /** Applies a merge that can be reverted for so long after its swap, or for the default time. */
+  public MergeStatus applyMerge(String branch, boolean postponeSwap, @Nullable Duration keep) {
+    return call(
+        Endpoint.MERGE_APPLY,
+        branch,
+        new Messages.Apply(postponeSwap, keep == null ? null : keep.toSeconds()));
+  }
+
+  public Operation revertMerge(String branch, Messages.Revert request) {
+    return call(Endpoint.MERGE_REVERT, branch, request);
+  }
+
+  public Operation finishMerge(String branch) {
+    return call(Endpoint.MERGE_FINISH, branch);
   }
 
   public MergeStatus swapMerge(String branch) {

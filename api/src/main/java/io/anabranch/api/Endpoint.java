@@ -82,6 +82,11 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
       post("/branches/{name}/merge/resume", MergeStatus.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_CANCEL =
       post("/branches/{name}/merge/cancel", MergeStatus.class);
+  public static final Endpoint<Messages.Revert, Operation> MERGE_REVERT =
+      new Endpoint<>(
+          Method.POST, "/branches/{name}/merge/revert", Messages.Revert.class, Operation.class);
+  public static final Endpoint<Empty, Operation> MERGE_FINISH =
+      post("/branches/{name}/merge/finish", Operation.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_WAIT =
       post("/branches/{name}/merge/wait", MergeStatus.class);
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param secondsLeft until the slowest shard has built and verified; null while it shows no
  *     progress
  * @param slowestShard the shard that will be ready last; null if none is building or verifying
+ * @param revertibleUntil the earliest end of the chance to revert it; null if there is no chance
  */
 public record MergeStatus(
     State state,
@@ -48,7 +49,8 @@ public record MergeStatus(
     long misfitRows,
     @Nullable String stalled,
     @Nullable Double secondsLeft,
-    @Nullable SlowestShard slowestShard) {
+    @Nullable SlowestShard slowestShard,
+    @Nullable String revertibleUntil) {
   /** The states of a merge. */
   public enum State {
     @WireTag(0x0fc164)
@@ -74,7 +76,9 @@ public record MergeStatus(
     @WireTag(0x0066e5)
     CANCELLED,
     @WireTag(0xb5848a)
-    REFUSED
+    REFUSED,
+    @WireTag(0x7e4a31)
+    REVERTED
   }
 
   /** One production shard. The swap position is 0 until it has swapped. */

@@ -29,8 +29,26 @@ public final class Messages {
   /** Approves a merge; with a revision, only if that is the one that was requested. */
   public record Approve(@Nullable Long revision) {}
 
-  /** Starts a merge, or carries a blocked one on. */
-  public record Apply(boolean postponeSwap) {}
+  /**
+   * Starts a merge, or carries a blocked one on.
+   *
+   * @param keepSeconds for how long after the swap it can be reverted; null for 30 minutes
+   */
+  public record Apply(boolean postponeSwap, @Nullable Long keepSeconds) {
+    public Apply(boolean postponeSwap) {
+      this(postponeSwap, null);
+    }
+  }
+
+  /**
+   * Undoes a merge.
+   *
+   * @param fill each a {@code column = expression}, for the rows that have no old value
+   * @param discardNewData whether what was written to added columns and tables may be lost
+   */
+  public record Revert(@Nullable List<String> fill, boolean discardNewData) {
+    public static final Revert PLAIN = new Revert(null, false);
+  }
 
   /** A user's roles. */
   public record Roles(@Nullable List<Role> roles) {}

@@ -315,7 +315,8 @@ final class ShardPair implements AutoCloseable {
             defersBuilds && anchor != null,
             true,
             null,
-            keepsRows));
+            keepsRows,
+            null));
   }
 
   private List<Misfit> change(DatabaseId id, SwitchPlan plan) {

@@ -129,14 +129,6 @@ final class BranchCommand extends Subcommand {
     printState(client, name);
   }
 
-  private void follow(ApiClient client, Operation operation) {
-    try (var progress = tool.progress()) {
-      client.await(
-          operation,
-          step -> progress.update(step.activity(), step.done(), step.total(), step.unit()));
-    }
-  }
-
   private void printState(ApiClient client, String name) {
     tool.print(
         client.branchStatus(name),

@@ -1,11 +1,16 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
+import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
+import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,9 +62,15 @@ final class MergeCommand extends Subcommand {
       @Option(
               names = "--postpone-swap",
               description = "Stop when ready, and leave the rest to 'merge swap'.")
-          boolean postponeSwap) {
+          boolean postponeSwap,
+      @Option(
+              names = "--keep",
+              paramLabel = "DURATION",
+              description =
+                  "For how long after the swap it can be reverted, such as 2h or 0s. Default: 30m.")
+          @Nullable Duration keep) {
     ApiClient client = tool.client();
-    MergeStatus started = client.applyMerge(branch, postponeSwap);
+    MergeStatus started = client.applyMerge(branch, postponeSwap, keep);
     return report(noWait ? started : settle(client, branch));
   }
 
@@ -91,6 +102,61 @@ final class MergeCommand extends Subcommand {
     MergeStatus merge = settle(client, branch);
     tool.print(merge, Reports::merge);
     return merge.state() == MergeStatus.State.CANCELLED ? ExitCode.DONE : ExitCode.REFUSED;
+  }
+
+  @Command(
+      name = "revert",
+      description =
+          "Undo a merge, and keep the writes made since. Exits 3 if rows block it, or it is too late.")
+  void revert(
+      @Parameters(paramLabel = "NAME") String branch,
+      @Option(
+              names = "--fill",
+              paramLabel = "'COLUMN = EXPRESSION'",
+              description =
+                  "The value of a dropped or rewritten column, in rows that have no old one. May be repeated.")
+          @Nullable List<String> fills,
+      @Option(
+              names = "--discard-new-data",
+              description =
+                  "Even if clients have written to a column or table that the merge added.")
+          boolean discardNewData) {
+    ApiClient client = tool.client();
+    follow(client, client.revertMerge(branch, new Messages.Revert(fills, discardNewData)));
+    printOutcome(client, branch, "The merge of " + branch + " is reverted.");
+  }
+
+  @Command(
+      name = "finish",
+      description = "Give up the chance to revert a merge, and free its disk.")
+  void finish(@Parameters(paramLabel = "NAME") String branch) {
+    ApiClient client = tool.client();
+    follow(client, client.finishMerge(branch));
+    printOutcome(client, branch, "Nothing is kept for a revert of " + branch + " any more.");
+  }
+
+  /** A merge outlives its branch, and is then only in the history. */
+  private void printOutcome(ApiClient client, String branch, String words) {
+    MergeHistory.Entry entry =
+        client.merges().merges().stream()
+            .filter(merge -> merge.branch().equals(branch))
+            .filter(merge ->
+                merge.state() == MergeStatus.State.MERGED
+                    || merge.state() == MergeStatus.State.REVERTED)
+            .findFirst()
+            .orElseThrow();
+    try {
+      MergeStatus merge = client.mergeStatus(branch);
+      if (merge.id() == entry.id()) {
+        tool.print(merge, _ -> words + Reports.historyAfterRevert(merge));
+        return;
+      }
+    } catch (ApiException e) {
+      if (e.problem().kind() != Problem.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
+    tool.print(entry, _ -> words);
   }
 
   @Command(
@@ -157,7 +223,16 @@ final class MergeCommand extends Subcommand {
     return switch (merge.state()) {
       case BLOCKED, REFUSED, CANCELLED ->
           merge.problem() == null ? ExitCode.REFUSED : ExitCode.of(merge.problem());
-      case REQUESTED, APPROVED, QUEUED, BUILDING, VERIFYING, READY, PAUSED, SWAPPING, MERGED ->
+      case REQUESTED,
+          APPROVED,
+          QUEUED,
+          BUILDING,
+          VERIFYING,
+          READY,
+          PAUSED,
+          SWAPPING,
+          MERGED,
+          REVERTED ->
           ExitCode.DONE;
     };
   }

@@ -3,6 +3,7 @@ package io.anabranch.cli;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.cli.migrations.HistoryCopy;
@@ -68,6 +69,13 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       throw new ApiException(
           Problem.Kind.REFUSED,
           "branch " + branch + " has unmerged edits; run: anabranch merge request " + branch);
+    }
+    if (client.branches().branches().stream()
+        .anyMatch(listed ->
+            listed.name().equals(branch) && listed.merge() == MergeStatus.State.REVERTED)) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "the merge of " + branch + " was reverted, so production lacks its migrations");
     }
   }
 

@@ -156,6 +156,14 @@ final class Reports {
         : standing(merge);
   }
 
+  static String historyAfterRevert(MergeStatus merge) {
+    return merge.state() != MergeStatus.State.REVERTED || merge.migrationTables().isEmpty()
+        ? ""
+        : "\nIf record-migrations has run, delete this branch's migrations from production's "
+            + Words.plain(String.join(", ", merge.migrationTables()))
+            + ".";
+  }
+
   static String outlook(MergeStatus.SlowestShard slowest, @Nullable Double secondsLeft) {
     return (secondsLeft == null ? "" : Words.seconds(secondsLeft) + " left, ")
         + "shard %d waits for %s".formatted(slowest.shard(), Words.plain(slowest.waitsFor()));
@@ -189,6 +197,9 @@ final class Reports {
               merge.swapAttempts(),
               merge.longestBlockMs()));
     }
+    if (merge.revertibleUntil() != null) {
+      text.append(" It can be reverted until ").append(merge.revertibleUntil()).append('.');
+    }
     if (!merge.waitingFor().isEmpty()) {
       text.append(" It waits for: ").append(String.join(", ", merge.waitingFor())).append('.');
     }
@@ -204,7 +215,16 @@ final class Reports {
           case APPROVED -> "apply";
           case PAUSED -> "resume";
           case READY -> merge.settled() ? "swap" : "";
-          case QUEUED, BUILDING, VERIFYING, BLOCKED, SWAPPING, MERGED, CANCELLED, REFUSED -> "";
+          case QUEUED,
+              BUILDING,
+              VERIFYING,
+              BLOCKED,
+              SWAPPING,
+              MERGED,
+              REVERTED,
+              CANCELLED,
+              REFUSED ->
+              "";
         };
     return text + (next.isEmpty() ? "" : "\nNext: anabranch merge " + next + " " + merge.branch());
   }

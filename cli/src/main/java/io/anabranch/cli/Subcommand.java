@@ -1,5 +1,7 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.Operation;
 import picocli.CommandLine.ParentCommand;
 
 /** A command directly under {@code anabranch}. */
@@ -7,4 +9,13 @@ abstract class Subcommand {
   @SuppressWarnings("NullAway.Init") // picocli sets it.
   @ParentCommand
   Anabranch tool;
+
+  /** Waits for an operation to end, and shows its progress. */
+  void follow(ApiClient client, Operation operation) {
+    try (var progress = tool.progress()) {
+      client.await(
+          operation,
+          step -> progress.update(step.activity(), step.done(), step.total(), step.unit()));
+    }
+  }
 }

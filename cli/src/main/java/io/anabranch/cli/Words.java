@@ -57,6 +57,9 @@ final class Words {
   }
 
   static Duration parseDuration(String text) {
+    if (text.equals("0")) {
+      return Duration.ZERO;
+    }
     var parts = DURATION.matcher(text);
     if (!parts.matches()) {
       throw new ConfigException("'" + text + "' is not a time, such as 90s, 30m, 12h or 7d");

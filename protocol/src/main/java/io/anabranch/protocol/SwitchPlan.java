@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param overlap null if no other switch was to be pending beside it, as on a branch
  * @param keepsRows true if a table is not copied where no stored byte must change. Replicas must
  *     agree on that too.
+ * @param revert the change that would revert this one, if production is to keep its shadows current
  */
 public record SwitchPlan(
     long fromVersion,
@@ -28,7 +29,8 @@ public record SwitchPlan(
     @Nullable Boolean defersBuild,
     @Nullable Boolean keepsIndexes,
     @Nullable Overlap overlap,
-    @Nullable Boolean keepsRows) {
+    @Nullable Boolean keepsRows,
+    @Nullable SchemaChange revert) {
 
   /**
    * Lets a switch be pending beside others, each on its own tables.
@@ -39,23 +41,29 @@ public record SwitchPlan(
   public record Overlap(long switchId, Set<Long> earlier) {}
 
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null, true, null, true);
+    this(fromVersion, change, anchor, null, null, null, true, null, true, null);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
-    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null, true);
+    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null, true, null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
     return new SwitchPlan(
-        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null);
+        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null, null);
   }
 
-  /** Returns the switch for DDL on production, which needs the tables that it changes empty. */
+  /** Returns a switch of production that needs some tables empty. */
   public static SwitchPlan direct(long fromVersion, SchemaChange change, Set<TableId> mustBeEmpty) {
-    return new SwitchPlan(fromVersion, change, null, mustBeEmpty, null, null, true, null, true);
+    return new SwitchPlan(
+        fromVersion, change, null, mustBeEmpty, null, null, true, null, true, null);
+  }
+
+  /** Returns the switch for a merge that can be reverted by another change. */
+  public static SwitchPlan revertible(long fromVersion, SchemaChange change, SchemaChange revert) {
+    return new SwitchPlan(fromVersion, change, null, null, null, null, true, null, true, revert);
   }
 
   public SwitchPlan with(Overlap others) {
@@ -77,7 +85,8 @@ public record SwitchPlan(
         defersBuild,
         keepsIndexes,
         others,
-        keepsRows);
+        keepsRows,
+        revert);
   }
 
   /**

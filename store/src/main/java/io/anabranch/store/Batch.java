@@ -39,8 +39,8 @@ public interface Batch {
    * A new tree is built in the background (at once, if its source is empty and complete), and one
    * left out is deleted slowly. A complete tree whose definition changes keeps its entries and
    * misfits, except that one which becomes a root loses its misfits: the caller vouches that both
-   * definitions give the same entries. A new freeze holds its trees, which must be complete, as
-   * they are now.
+   * definitions give the same entries. A root that becomes translated rows may leave columns out. A
+   * new freeze holds its trees, which must be complete, as they are now.
    */
   void reshape(Forest forest);
 

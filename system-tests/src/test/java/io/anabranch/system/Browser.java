@@ -73,6 +73,10 @@ final class Browser implements AutoCloseable {
     patiently().untilAsserted(() -> driver.findElement(By.tagName("input")).sendKeys(text));
   }
 
+  void fill(String selector, String text) {
+    patiently().untilAsserted(() -> driver.findElement(By.cssSelector(selector)).sendKeys(text));
+  }
+
   void click(String label) {
     patiently()
         .untilAsserted(() ->

@@ -2,9 +2,11 @@ package io.anabranch.system;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -145,6 +147,40 @@ class ConsoleTest {
     browser.click("Resume");
     browser.see("#merge .badge", "merged");
     assertThat(cluster.query(PRODUCTION, "SELECT ahead, resting FROM rests")).isEmpty();
+  }
+
+  @Test
+  void aMergeIsRevertedOrFinished() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE memos (id int PRIMARY KEY, body text NOT NULL)",
+        "INSERT INTO memos VALUES (1, 'kept')");
+    cluster.ok("branch", "create", "regret");
+    cluster.execute("regret", "ALTER TABLE memos DROP body");
+    cluster.merge("regret");
+    cluster.execute(PRODUCTION, "INSERT INTO memos VALUES (2)");
+
+    browser.click("regret");
+    browser.see("#merge", "It can be reverted until");
+    browser.click("Revert");
+    browser.click("Confirm");
+    browser.see("body", "memos {\"id\":2}");
+    browser.click("Revert");
+    browser.fill("dialog textarea", "body = 'memo ' || id");
+    browser.click("Confirm");
+    browser.see("#merge .badge", "reverted");
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM memos ORDER BY id"))
+        .containsExactly("1|kept", "2|memo 2");
+
+    cluster.ok("branch", "rebase", "regret");
+    cluster.execute("regret", "ALTER TABLE memos ADD pinned boolean");
+    cluster.merge("regret");
+    browser.click("Finish");
+    browser.click("Confirm");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !cluster.ok("merge", "status", "regret").hasNonNull("revertible_until"));
+    assertThat(cluster.run("merge", "revert", "regret").exitCode()).isEqualTo(3);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -68,21 +69,11 @@ public final class BranchDraft {
   /** Returns a branch with the mirror's schema and no edits. It needs no tree to be built. */
   public static Branch unedited(Workbench bench, Tables mirror) {
     SwitchPlan.Anchor anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE);
+    Schema schema = Hidden.strip(mirror.schema());
     Base base =
-        bench
-            .plan(bench.livePlanner(false), mirror, anchor, mirror.schema(), Map.of())
-            .orElseThrow();
+        bench.plan(bench.livePlanner(false), mirror, anchor, schema, Map.of()).orElseThrow();
     return new Branch(
-        0,
-        0,
-        false,
-        anchor,
-        Overlay.create(bench.draft(), mirror.schema()),
-        base,
-        null,
-        null,
-        null,
-        null);
+        0, 0, false, anchor, Overlay.create(bench.draft(), schema), base, null, null, null, null);
   }
 
   public void startAt(long cut, LogTail marker) {
@@ -255,7 +246,8 @@ public final class BranchDraft {
       TableChange.Altered change,
       Set<TreeId> shadows,
       Tables mirror) {
-    if (present == null) {
+    // A revert that brings hidden values back changes what the branch's trees should hold.
+    if (present == null || (swap.reversal() != null && Hidden.hasColumns(change.before()))) {
       return Optional.empty();
     }
     Placement production = mirror.placement(change.id());

@@ -74,7 +74,7 @@ final class HiddenKeys {
       Branch branch, TableId table, RowMapping mapping, StoreReader store) {
     BaseTable base = Objects.requireNonNull(branch.base().tables().get(table));
     TreeReader oldRows = branch.baseTrees(store).open(base.sourceRows());
-    Translator translator = new Translator(mapping);
+    Translator translator = new Translator(mapping.reading(base.source().layout()));
     return new MappedCursor(
         store.tree(branch.overlay().hidden(table), null).scan(KeyRange.ALL, false),
         hidden ->

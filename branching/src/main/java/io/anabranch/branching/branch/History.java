@@ -1,14 +1,15 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,26 +23,26 @@ import java.util.Set;
  */
 public record History(NavigableMap<Long, SchemaChange> changes) {
   /** A merge of one table, and how a branch from before it gets the old rows back. */
-  public record Undone(TableChange.Altered change, RowMapping back) {}
+  public record Undone(TableChange.Altered change, RowMapping back, boolean isRevert) {}
 
   /** Returns the merges that a branch undoes on one of its tables, newest first. */
   public List<Undone> undoneBy(Branch branch, TableId table) {
     long anchored = branch.anchor().productionVersion();
-    return undo(table, anchored, Math.max(anchored, branch.base().productionVersion()))
+    return undo(table, visible(anchored, Math.max(anchored, branch.base().productionVersion())))
         .orElseThrow()
         .reversed();
   }
 
-  /** Returns a table's merges between two versions, unless one of them cannot be undone. */
-  private Optional<List<Undone>> undo(TableId table, long from, long to) {
+  /** Returns those of the merges that altered a table, unless one of them cannot be undone. */
+  private static Optional<List<Undone>> undo(TableId table, List<SchemaChange> merges) {
     List<Undone> undone = new ArrayList<>();
-    for (SchemaChange change : changes.subMap(from, to).values()) {
+    for (SchemaChange change : merges) {
       if (change.find(table).orElse(null) instanceof TableChange.Altered altered) {
         Optional<RowMapping.Inverse> inverse = change.inverseOf(altered);
         if (inverse.isEmpty()) {
           return Optional.empty();
         }
-        undone.add(new Undone(altered, inverse.get().rows()));
+        undone.add(new Undone(altered, inverse.get().rows(), change.reversal() != null));
       }
     }
     return Optional.of(undone);
@@ -54,7 +55,21 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
 
   /** Returns the net change from one version to a later one. */
   SchemaChange between(long from, long to) {
-    return changes.subMap(from, to).values().stream().reduce(SchemaChange.NONE, SchemaChange::then);
+    // Rows from before a revert have the hidden values that it brings back.
+    return Reversal.cancelPairs(
+            changes.subMap(from, to).values().stream()
+                .map(change -> change.reversal() == null ? StoredChanges.visible(change) : change)
+                .toList())
+        .stream()
+        .reduce(SchemaChange.NONE, SchemaChange::then);
+  }
+
+  /**
+   * Returns the changes between two versions as clients saw them, without those that were reverted.
+   */
+  private List<SchemaChange> visible(long from, long to) {
+    return Reversal.cancelPairs(
+        changes.subMap(from, to).values().stream().map(StoredChanges::visible).toList());
   }
 
   /**
@@ -67,8 +82,7 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
     long anchored = anchor.productionVersion();
     SchemaChange forward =
         version < anchored ? between(version, anchored).then(anchor.edits()) : anchor.edits();
-    Collection<SchemaChange> undone =
-        version > anchored ? changes.subMap(anchored, version).values() : List.of();
+    List<SchemaChange> undone = version > anchored ? visible(anchored, version) : List.of();
     Map<TableId, RowMapping> mappings = new HashMap<>();
     for (Table table : branch.tables()) {
       TableChange edit = forward.find(table.id()).orElse(null);
@@ -82,7 +96,7 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
           edit instanceof TableChange.Altered altered
               ? altered.rows()
               : RowMapping.identity(table.layout());
-      Optional<List<Undone>> merges = undo(table.id(), anchored, Math.max(anchored, version));
+      Optional<List<Undone>> merges = undo(table.id(), undone);
       if (merges.isEmpty()) {
         return Optional.empty();
       }

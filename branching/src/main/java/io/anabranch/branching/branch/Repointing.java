@@ -4,6 +4,7 @@ import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -108,7 +109,8 @@ final class Repointing {
   }
 
   /** A constraint that production stops enforcing needs a guard that the branch does not have. */
-  private static boolean relaxesConstraints(TableChange.Altered change) {
+  private static boolean relaxesConstraints(TableChange.Altered stored) {
+    TableChange.Altered change = StoredChanges.visibleColumns(stored);
     Set<Long> checks = change.after().checks().stream().map(Check::id).collect(Collectors.toSet());
     return change.before().checks().stream().anyMatch(check -> !checks.contains(check.id()))
         || change.after().columns().stream()

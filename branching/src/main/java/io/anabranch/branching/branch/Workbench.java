@@ -48,7 +48,7 @@ public record Workbench(
                           production.schema().table(table.id()),
                           production.placement(table.id()).rows(),
                           table,
-                          mapping));
+                          mapping.reading(production.schema().table(table.id()).layout())));
             }
           }
           return new Base(version, tables);

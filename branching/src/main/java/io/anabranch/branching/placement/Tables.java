@@ -1,6 +1,7 @@
 package io.anabranch.branching.placement;
 
 import io.anabranch.model.change.InPlace;
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -63,6 +64,14 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         }
       }
     }
+    // A mirror only follows production's decision, so it need not look for new data.
+    if (keepsIndexes && change.reversal() != null) {
+      for (Reversal.Requirement required : change.reversal().requirements()) {
+        next.computeIfPresent(
+            required.table(),
+            (id, shadow) -> KeptTrees.guard(shadow, placement(id).rows(), required, draft));
+      }
+    }
     return new Tables(change.applyTo(schema), next);
   }
 
@@ -71,6 +80,13 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
     RowMapping rows = change.rows();
     return new Placer(keepsIndexes ? new KeptIndexes(draft, source, rows)::derive : draft::derive)
         .stored(change.before(), source.rows(), change.after(), rows);
+  }
+
+  /** Returns production's shadow of one table. */
+  Placement shadow(ForestDraft draft, TableChange.Altered table, SchemaChange change) {
+    return new Tables(Schema.EMPTY, Map.of(table.id(), placement(table.id())))
+        .shadow(draft, change.withTables(List.of(table)), true, true)
+        .placement(table.id());
   }
 
   /** Turns shadows into roots. Writes enforce the constraints from now on, so the guards go. */

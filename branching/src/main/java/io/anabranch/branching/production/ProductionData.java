@@ -1,11 +1,13 @@
 package io.anabranch.branching.production;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.KeptTrees;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
@@ -14,8 +16,11 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
+import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +29,52 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 final class ProductionData {
-  /** The tables, and the next id for a tree. */
-  record State(ProductionTables tables, long nextId) {
-    static final State NONE = new State(ProductionTables.NONE, 1);
+  /**
+   * The tables, and the next id for a tree.
+   *
+   * @param keptTrees null in the state of a release that kept none
+   */
+  record State(ProductionTables tables, long nextId, @Nullable KeptTrees keptTrees) {
+    static final State NONE = new State(ProductionTables.NONE, 1, null);
+
+    KeptTrees kept() {
+      return keptTrees == null ? KeptTrees.NONE : keptTrees;
+    }
   }
 
-  /** An event, and how to place a switch that it starts, which the log leaves to each reader. */
-  record Step(LogEvent event, boolean keepsIndexes) {
+  /**
+   * An event, and how to place a switch that it starts or swaps, which the log leaves to each
+   * reader.
+   */
+  record Step(LogEvent event, boolean keepsIndexes, SchemaChange revert) {
     Step(LogEvent event) {
-      this(event, false);
+      this(event, false, SchemaChange.NONE);
     }
 
     static Step begin(SwitchPlan plan) {
       return new Step(
           new LogEvent.BuildStarted(plan.change(), plan.loggedId(), plan.keepsRows()),
-          Boolean.TRUE.equals(plan.keepsIndexes()));
+          Boolean.TRUE.equals(plan.keepsIndexes()),
+          SchemaChange.NONE);
+    }
+
+    static Step swap(SwitchPlan plan) {
+      return new Step(
+          new LogEvent.Swapped(plan.loggedId()),
+          false,
+          Objects.requireNonNullElse(plan.revert(), SchemaChange.NONE));
+    }
+
+    KeptTrees.Swap keep(State from, ProductionTables to, ForestDraft draft) {
+      return event instanceof LogEvent.Swapped swapped
+          ? from.kept()
+              .after(
+                  from.tables().pending(swapped.switchId()).change(),
+                  revert,
+                  from.tables().current(),
+                  to.current(),
+                  draft)
+          : new KeptTrees.Swap(from.kept(), Set.of());
     }
 
     ProductionTables applyTo(ProductionTables tables, ForestDraft draft) {
@@ -50,17 +86,25 @@ final class ProductionData {
 
   /** What an event makes of a state. It takes long with many tables, and any thread can do it. */
   private record Transition(
-      State from, Step step, State to, Bytes encoded, Forest forest, PendingSwitches pending) {
+      State from,
+      Step step,
+      State to,
+      Bytes encoded,
+      Forest forest,
+      Set<TreeId> emptyRules,
+      PendingSwitches pending) {
     static Transition of(State from, Forest present, Step step) {
       ForestDraft draft = new ForestDraft(present, from.nextId());
       ProductionTables tables = step.applyTo(from.tables(), draft);
-      State to = new State(tables, draft.nextId());
+      KeptTrees.Swap keeping = step.keep(from, tables, draft);
+      State to = new State(tables, draft.nextId(), keeping.kept());
       return new Transition(
           from,
           step,
           to,
           Wire.encode(State.class, to),
-          draft.forest(tables.trees(), Map.of()),
+          draft.forest(Sets.union(tables.trees(), keeping.kept().trees()), Map.of()),
+          keeping.emptyRules(),
           new PendingSwitches(tables));
     }
 
@@ -93,6 +137,10 @@ final class ProductionData {
 
   ProductionTables tables() {
     return state.tables();
+  }
+
+  KeptTrees kept() {
+    return state.kept();
   }
 
   PendingSwitches pending() {
@@ -145,6 +193,7 @@ final class ProductionData {
     if (!(event instanceof LogEvent.Marker
         || event instanceof LogEvent.LargeBegun
         || event instanceof LogEvent.LargeEnded)) {
+      next.emptyRules().forEach(batch::vouchEmpty);
       batch.reshape(next.forest());
     }
   }

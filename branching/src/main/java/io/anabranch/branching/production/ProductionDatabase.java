@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.branching.placement.KeptTrees;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.read.PlacedReader;
@@ -26,7 +27,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /** Production on one shard, as transactions see it. */
-record ProductionDatabase(ProductionTables tables, PendingSwitches pending) implements Database {
+record ProductionDatabase(ProductionTables tables, PendingSwitches pending, KeptTrees kept)
+    implements Database {
   /** A shadow's unique index may hold duplicates, so each write searches it for two values. */
   private static final int SEARCH_COST = 10;
 
@@ -47,6 +49,10 @@ record ProductionDatabase(ProductionTables tables, PendingSwitches pending) impl
 
   @Override
   public int rowCost(TableId table) {
+    return kept.countOf(table) + costWithShadow(table);
+  }
+
+  private int costWithShadow(TableId table) {
     Placement present = tables.current().placement(table);
     ProductionTables.Shadow shadow = pending.of(table);
     if (shadow == null) {

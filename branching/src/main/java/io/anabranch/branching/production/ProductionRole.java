@@ -64,7 +64,7 @@ public final class ProductionRole implements ShardRole {
   @Override
   public @Nullable Database database(DatabaseId id) {
     return id.equals(DatabaseId.PRODUCTION)
-        ? new ProductionDatabase(data().tables(), data().pending())
+        ? new ProductionDatabase(data().tables(), data().pending(), data().kept())
         : null;
   }
 
@@ -115,7 +115,7 @@ public final class ProductionRole implements ShardRole {
   public Runnable prepareSwitch(SwitchPlan plan) {
     ProductionTables tables = data().tables();
     if (tables.findPending(plan.loggedId()).isPresent()) {
-      return data().prepare(new ProductionData.Step(new LogEvent.Swapped(plan.loggedId())));
+      return data().prepare(ProductionData.Step.swap(plan));
     }
     Runnable begin = data().prepare(ProductionData.Step.begin(plan));
     return () -> {
@@ -137,7 +137,7 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
-    return data().record(batch, new LogEvent.Swapped(plan.loggedId()), epochMillis);
+    return data().record(batch, ProductionData.Step.swap(plan), epochMillis);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.anabranch.branching.read;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.Placement;
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
@@ -178,8 +179,11 @@ public record TableMisfits(
   }
 
   private Found shown(TreeMisfit misfit, SqlState state, String reason, @Nullable Index index) {
+    // The rules that look for new data are on the source.
     Bytes sourceKey =
-        keepsKey ? misfit.key() : trees.open(placement.rows()).sourceKeys(misfit.key()).getFirst();
+        keepsKey || state == Reversal.NEW_DATA
+            ? misfit.key()
+            : trees.open(placement.rows()).sourceKeys(misfit.key()).getFirst();
     return new Found(sourceKey, misfit.key(), state, reason, index);
   }
 

@@ -5,11 +5,13 @@ import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.History;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.Lookalikes;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.BranchRequests;
 import java.util.HashMap;
@@ -38,10 +40,14 @@ record AmbiguityCheck(
       return;
     }
     Translator shown = new Translator(base.mapping());
+    Translator visible =
+        new Translator(
+            RowMapping.identity(Hidden.strip(base.source()).layout())
+                .reading(base.source().layout()));
     scanner.each(
         trees.open(base.sourceRows()).scan(KeyRange.ALL, false),
         row -> {
-          if (isAmbiguous(steps, row.value())) {
+          if (isAmbiguous(steps, visible.translate(row.value()).row())) {
             DerivationCheck.translate(shown, row.value())
                 .ifPresent(guess ->
                     findings.add(table, guess.key(), BranchRequests.Difference.Kind.CHANGED));
@@ -76,7 +82,8 @@ record AmbiguityCheck(
           .rows()
           .valuesById()
           .forEach((id, value) -> {
-            if (read.contains(id)
+            if (!merge.isRevert()
+                && read.contains(id)
                 && before.findColumn(id).filter(old -> old.generated() == null).isPresent()
                 && Exprs.storedColumn(value).isEmpty()) {
               columns.put(before.position(id), new Lookalikes(before.column(id), value));

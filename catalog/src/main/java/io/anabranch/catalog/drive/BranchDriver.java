@@ -202,7 +202,7 @@ final class BranchDriver {
     OptionalLong release =
         term.decide(draft -> {
           draft.add(new Edit.RemoveBranch(id));
-          return draft.state().branches().isEmpty()
+          return draft.state().branches().isEmpty() && !Keeping.holdsMirror(draft.state())
               ? OptionalLong.of(draft.nextNumber())
               : OptionalLong.empty();
         });

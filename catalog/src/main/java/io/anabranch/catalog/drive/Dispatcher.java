@@ -29,6 +29,7 @@ public final class Dispatcher {
   private final CutGuard guard;
   private final CutMaker cuts;
   private final Expiry expiry;
+  private final WindowExpiry windows;
 
   private final Set<String> started = new HashSet<>();
 
@@ -38,18 +39,20 @@ public final class Dispatcher {
     this.guard = new CutGuard(leader);
     this.cuts = new CutMaker(leader, guard);
     this.expiry = new Expiry(leader);
+    this.windows = new WindowExpiry(leader);
   }
 
   /** Runs until the term ends. */
   public void run() {
     while (term.isActive()) {
-      CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), Expiry.PERIOD);
+      CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), AgeCounter.PERIOD);
       started.retainAll(state.tasks().keySet());
       for (Task task : due(state)) {
         started.add(task.id());
         leader.scheduler().spawn("catalog-task", () -> work(task));
       }
       expiry.check();
+      windows.check();
     }
   }
 
@@ -100,6 +103,7 @@ public final class Dispatcher {
         case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();
         case Task.Follow _ -> new SchemaDriver(leader, guard, task).follow();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
+        case Task.CloseWindow close -> new RevertDriver(leader, guard, task, close).run();
         case Task.RunMerge(long mergeId) -> new MergeDriver(leader, guard, task, mergeId).run();
       }
     } catch (Stopped stopped) {

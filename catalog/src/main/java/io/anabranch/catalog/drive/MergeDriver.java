@@ -13,6 +13,7 @@ import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
@@ -58,6 +59,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     }
     MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
     SchemaChange change = plan.diff().forProduction();
+    long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
     term.update(draft -> {
       leader.checkCancelled(task);
@@ -75,7 +77,7 @@ final class MergeDriver implements SwitchDriver.Owner {
       } else {
         long id = draft.nextNumber();
         SwitchPlan planned =
-            new ProductionQueue(now).beside(id, new SwitchPlan(version, change, null));
+            new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
         draft.put(task, new Switch(id, DatabaseId.PRODUCTION, planned, List.of()));
       }
     });
@@ -119,7 +121,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    if (!gives(diff, change.plan().change())) {
+    if (!gives(diff, StoredChanges.visible(change.plan().change()))) {
       throw new Stopped(
           Failure.refused(
               "production's schema changed during the merge, and with it the diff; request the merge again"));
@@ -171,7 +173,8 @@ final class MergeDriver implements SwitchDriver.Owner {
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     MergeResult diff = draft.state().diff(branch(draft.state()));
-    draft.changeProduction(change.plan().change());
+    Keeping.swapped(draft, change.plan().change());
+    Keeping.open(draft, mergeId);
     complete(draft, diff, report);
   }
 

@@ -87,7 +87,13 @@ public final class MergePlanner {
     return new Plan(
         diff,
         new Merge.Proposal(
-            changesOf(diff), diff.warnings(), estimate, Rewrites.of(diff.forProduction())));
+            changesOf(diff),
+            Stream.concat(
+                    diff.warnings().stream(),
+                    Keeping.warnings(state, diff.forProduction()).stream())
+                .toList(),
+            estimate,
+            Rewrites.of(diff.forProduction())));
   }
 
   /** Goes by the slowest shard that has timed one of the branch's own builds. */

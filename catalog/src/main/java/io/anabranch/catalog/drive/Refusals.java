@@ -85,7 +85,7 @@ public final class Refusals {
             "Make the change on a branch (anabranch branch create NAME), and merge it."));
   }
 
-  private static List<Failure.ShardMisfit> name(SwitchDriver.Built built) {
+  static List<Failure.ShardMisfit> name(SwitchDriver.Built built) {
     return Failure.ShardMisfit.first(built.misfits(), NAMED_MISFITS);
   }
 

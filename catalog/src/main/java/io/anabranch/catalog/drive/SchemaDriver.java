@@ -190,7 +190,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
             return false;
           }
           long id = draft.nextNumber();
-          SwitchPlan plan = SwitchPlan.direct(edited.fromVersion(), change, mustBeEmpty);
+          SwitchPlan plan =
+              SwitchPlan.direct(
+                  edited.fromVersion(), Keeping.stored(draft.state(), change), mustBeEmpty);
           draft.put(task, new Switch(id, database, queue.beside(id, plan), edited.notices()));
           return true;
         });
@@ -350,7 +352,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
             ? draft.state().production().current().version()
             : change.plan().fromVersion();
     if (anchor == null) {
-      draft.changeProduction(change.plan().change());
+      Keeping.swapped(draft, change.plan().change());
     } else if (task.command() instanceof Task.RunDdl) {
       recordEdit(draft, anchor);
     } else {

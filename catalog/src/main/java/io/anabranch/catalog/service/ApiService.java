@@ -50,6 +50,7 @@ public final class ApiService {
       routes.add(Endpoint.SCHEMA, ANYONE, (_, name, _) -> Databases.schema(term.state(), name));
       addBranches(routes, new BranchCommands(leader), new BranchReports(leader));
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
+      addReverts(routes, new RevertCommands(leader), new BranchCommands(leader));
       addAccounts(routes, new Accounts(leader));
     }
 
@@ -123,7 +124,7 @@ public final class ApiService {
         Endpoint.MERGE_APPLY,
         REVIEWERS,
         (caller, name, request) -> {
-          commands.apply(caller, name, request.postponeSwap());
+          commands.apply(caller, name, request);
           return reports.status(name);
         });
     routes.add(
@@ -154,6 +155,18 @@ public final class ApiService {
           commands.cancel(caller, name);
           return reports.status(name);
         });
+  }
+
+  private static void addReverts(
+      Routes routes, RevertCommands commands, BranchCommands operations) {
+    routes.add(
+        Endpoint.MERGE_REVERT,
+        REVIEWERS,
+        (caller, name, request) -> operations.follow(commands.revert(caller, name, request)));
+    routes.add(
+        Endpoint.MERGE_FINISH,
+        REVIEWERS,
+        (caller, name, _) -> operations.follow(commands.finish(caller, name)));
   }
 
   private static void addAccounts(Routes routes, Accounts accounts) {

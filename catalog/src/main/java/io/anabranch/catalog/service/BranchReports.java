@@ -276,13 +276,15 @@ final class BranchReports {
   }
 
   /**
-   * A branch may hold for a moment at a swap after which it is rebased. Nobody need act on that.
+   * A branch may hold for a moment at a swap after which it is rebased, or which was reverted.
+   * Nobody need act on that.
    */
   private static boolean isBeingRebased(CatalogState state, Branch branch) {
     Branch present = state.branches().get(branch.id());
     if (present != null
         && (present.definition().baseVersion() != branch.definition().baseVersion()
-            || new Bystander(state, present).awaitsRebase())) {
+            || new Bystander(state, present).awaitsRebase()
+            || new Bystander(state, present).isFreedByRevert())) {
       return true;
     }
     return state

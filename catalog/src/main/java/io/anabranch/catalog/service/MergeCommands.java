@@ -177,7 +177,8 @@ final class MergeCommands {
             task -> task.command() instanceof Task.Follow && state.findSwitch(task).isPresent());
   }
 
-  void apply(Caller caller, String name, boolean postponeSwap) {
+  void apply(Caller caller, String name, Messages.Apply request) {
+    boolean postponeSwap = request.postponeSwap();
     term.awaitUntil(state -> !isFollowing(state, Guards.branch(state, name)), FOLLOW_PATIENCE);
     refreshReview(name);
     term.update(draft -> {
@@ -194,6 +195,7 @@ final class MergeCommands {
                 + " is not approved; an approver must run: anabranch merge approve "
                 + name);
       }
+      RevertCommands.keep(draft, merge, request.keepSeconds());
       if (merge.isUnderWay()) {
         // To apply a ready merge without postponing it is to swap it.
         boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;

@@ -18,6 +18,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.ProductionQueue;
+import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
@@ -200,10 +201,16 @@ final class MergeReports {
             : shards.stream().mapToLong(MergeStatus.Shard::misfitRows).sum(),
         leader.board().troubleOf(merge.isOpen() ? merge.taskId() : merge.adoptionId()),
         forecast == null ? null : forecast.secondsLeft(),
-        forecast == null ? null : forecast.slowest());
+        forecast == null ? null : forecast.slowest(),
+        revertibleUntil(state, merge));
   }
 
   /** Whoever follows a paused merge goes on waiting, or a script would take it for done. */
+  private static @Nullable String revertibleUntil(CatalogState state, Merge merge) {
+    RevertWindow window = state.windows().get(merge.id());
+    return window != null && window.isOpen() ? window.ends().toString() : null;
+  }
+
   private static boolean isSettled(CatalogState state, Merge merge) {
     Task task = state.tasks().get(merge.taskId());
     return task != null
@@ -243,7 +250,13 @@ final class MergeReports {
     var queue = new ProductionQueue(state);
     return queue
         .ahead(own, state.diff(state.branch(merge.branch())).forProduction())
-        .map(task -> queue.mergeOf(task).map(Merge::branchName).orElse("DDL by " + task.user()))
+        .map(task ->
+            queue
+                .mergeOf(task)
+                .map(Merge::branchName)
+                .orElse(
+                    (task.command() instanceof Task.RunDdl ? "DDL by " : "a revert or finish by ")
+                        + task.user()))
         .toList();
   }
 

@@ -1,6 +1,8 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
@@ -39,7 +41,14 @@ public final class Bystander {
         || state.switches().values().stream()
             .filter(
                 swap -> swap.database().equals(DatabaseId.PRODUCTION) && swap.openAttempt() != 0)
-            .anyMatch(swap -> isRebasedBy(swap.plan().change()));
+            .anyMatch(swap -> isRebasedBy(StoredChanges.visible(swap.plan().change())));
+  }
+
+  /** Returns whether every rewrite that could hold the branch has been reverted since. */
+  public boolean isFreedByRevert() {
+    return state.production().changesSince(branch.definition().baseVersion()).stream()
+            .anyMatch(change -> change.reversal() != null)
+        && rewritten().isEmpty();
   }
 
   /** Returns the tables, as the branch has them, whose rewrites hold it. */
@@ -71,7 +80,7 @@ public final class Bystander {
   }
 
   private List<SchemaChange> missed() {
-    return state.production().changesSince(branch.definition().baseVersion());
+    return Reversal.cancelPairs(state.production().changesSince(branch.definition().baseVersion()));
   }
 
   private static boolean rewrites(SchemaChange change, TableChange table) {

@@ -33,7 +33,8 @@ public record CatalogState(
     long usersVersion,
     SequencedMap<String, User> users,
     SequencedMap<Long, AuditLog.Entry> audit,
-    @Nullable SequencedMap<String, Switch> switchesByTask) {
+    @Nullable SequencedMap<String, Switch> switchesByTask,
+    @Nullable SequencedMap<Long, RevertWindow> revertWindows) {
   public static final String PRODUCTION_NAME = "production";
   static final CatalogState EMPTY =
       new CatalogState(
@@ -45,6 +46,7 @@ public record CatalogState(
           empty(),
           empty(),
           0,
+          empty(),
           empty(),
           empty(),
           empty());
@@ -64,6 +66,11 @@ public record CatalogState(
   /** Returns the switch of each task that has planned one and not ended, by the task's id. */
   public SequencedMap<String, Switch> switches() {
     return Objects.requireNonNull(switchesByTask);
+  }
+
+  /** Returns the chances to revert, by the id of their merge. */
+  public SequencedMap<Long, RevertWindow> windows() {
+    return revertWindows == null ? empty() : revertWindows;
   }
 
   public Optional<Switch> findSwitch(Task task) {

@@ -44,6 +44,10 @@ public final class Draft {
     add(new Edit.PutMerge(merge));
   }
 
+  public void put(RevertWindow window) {
+    add(new Edit.PutWindow(window));
+  }
+
   public void put(Task task) {
     add(new Edit.PutTask(task));
   }

@@ -48,6 +48,14 @@ public sealed interface Edit {
   @WireTag(0x5d1b51)
   record RemoveSwitch(DatabaseId database) implements Edit {}
 
+  /** Adds or replaces the chance to revert a merge. */
+  @WireTag(0x7e4a11)
+  record PutWindow(RevertWindow window) implements Edit {}
+
+  /** Forgets the chance to revert a merge. */
+  @WireTag(0x7e4a12)
+  record RemoveWindow(long mergeId) implements Edit {}
+
   /** Adds or replaces a user. */
   @WireTag(0xf81b76)
   record PutUser(User user) implements Edit {}

@@ -89,6 +89,10 @@ public record Failure(
         List.of());
   }
 
+  public Failure as(Problem.Kind other) {
+    return new Failure(other, state, message, detail, hint, conflicts, misfits, waivers);
+  }
+
   public SqlException toSqlException() {
     return new SqlException(state, message, detail, hint);
   }

@@ -121,6 +121,11 @@ public record Merge(
     return with(new Standing(State.MERGED, false, report, null, now));
   }
 
+  /** Gives a merge that was undone the report of its revert. */
+  public Merge reverted(SwitchReport report, Instant now) {
+    return with(new Standing(State.REVERTED, false, report, null, now));
+  }
+
   /** Ends the merge with production unchanged. */
   public Merge stopped(Failure failure, Instant now) {
     boolean cancelled = failure.equals(Failure.CANCELLED);

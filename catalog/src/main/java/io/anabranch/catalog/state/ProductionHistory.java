@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import java.util.List;
@@ -24,7 +25,8 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
 
   /** Returns the net change from a version to the current one. */
   public SchemaChange since(long version) {
-    return changesSince(version).stream().reduce(SchemaChange.NONE, SchemaChange::then);
+    return Reversal.cancelPairs(changesSince(version)).stream()
+        .reduce(SchemaChange.NONE, SchemaChange::then);
   }
 
   ProductionHistory then(SchemaChange change) {

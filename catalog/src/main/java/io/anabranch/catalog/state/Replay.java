@@ -24,6 +24,7 @@ final class Replay {
   private SequencedMap<String, Task> tasks;
   private SequencedMap<String, Task.Result> results;
   private SequencedMap<String, Switch> switches;
+  private SequencedMap<Long, RevertWindow> windows;
   private long usersVersion;
   private SequencedMap<String, User> users;
   private SequencedMap<Long, AuditLog.Entry> audit;
@@ -36,6 +37,7 @@ final class Replay {
     tasks = from.tasks();
     results = from.results();
     switches = Objects.requireNonNullElse(from.switchesByTask(), CatalogState.empty());
+    windows = from.windows();
     usersVersion = from.usersVersion();
     users = from.users();
     audit = from.audit();
@@ -53,7 +55,8 @@ final class Replay {
         usersVersion,
         users,
         audit,
-        switches);
+        switches,
+        windows);
   }
 
   void apply(Edit edit) {
@@ -64,7 +67,13 @@ final class Replay {
       case Edit.PutBranch(Branch branch) -> branches = with(branches, branch.id(), branch);
       case Edit.RemoveBranch(DatabaseId id) -> branches = without(branches, id);
       case Edit.PutMerge(Merge merge) ->
-          merges = bounded(with(merges, merge.id(), merge), KEPT_MERGES, old -> !old.isOpen());
+          merges =
+              bounded(
+                  with(merges, merge.id(), merge),
+                  KEPT_MERGES,
+                  old -> !old.isOpen() && !windows.containsKey(old.id()));
+      case Edit.PutWindow(RevertWindow window) -> windows = with(windows, window.mergeId(), window);
+      case Edit.RemoveWindow(long mergeId) -> windows = without(windows, mergeId);
       case Edit.PutTask(Task task) -> tasks = with(tasks, task.id(), task);
       case Edit.EndTask(Task.Result result) -> {
         tasks = without(tasks, result.id());

@@ -81,6 +81,20 @@ public record Task(
   @WireTag(0x2af68f)
   public record RunMerge(long mergeId) implements SwitchCommand {}
 
+  /** A command that ends the chance to revert a merge. */
+  public sealed interface CloseWindow extends SwitchCommand {
+    long mergeId();
+  }
+
+  /** Brings back the schema from before a merge. */
+  @WireTag(0x7e4a21)
+  public record RevertMerge(long mergeId, List<String> fills, boolean discardsNewData)
+      implements CloseWindow {}
+
+  /** Frees what was kept for a merge's revert. */
+  @WireTag(0x7e4a22)
+  public record FinishMerge(long mergeId) implements CloseWindow {}
+
   /** How a task ended. */
   public record Result(
       String id,

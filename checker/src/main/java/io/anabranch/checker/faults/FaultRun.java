@@ -63,6 +63,7 @@ public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated, 
           }
         }
       }
+      new Commands(tool, history).finishMerges();
       history.add(Leftovers.await(cluster));
       cluster.all().forEach(Machine::start);
     }

@@ -7,8 +7,10 @@ import io.anabranch.checker.history.Span;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Runs commands as a patient user would, and records each. */
@@ -48,6 +50,17 @@ public final class Commands {
 
   JsonNode insist(String... arguments) {
     return insist(_ -> false, arguments).json();
+  }
+
+  /** Gives up every chance to revert, so that nothing may be kept for one. */
+  public void finishMerges() {
+    Set<String> branches = new LinkedHashSet<>();
+    for (JsonNode merge : insist("merge", "history").get("merges")) {
+      if (merge.get("state").asText().equals("merged")) {
+        branches.add(merge.get("branch").asText());
+      }
+    }
+    branches.forEach(branch -> insist("merge", "finish", branch));
   }
 
   public URI url(String database) {

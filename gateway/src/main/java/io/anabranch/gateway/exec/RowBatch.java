@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowView;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Layout;
@@ -14,6 +15,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +98,15 @@ public final class RowBatch {
     add(row, target.codec.get(row, target.shardKeyPosition), origin);
   }
 
+  /** Adds a row that a shard gave up. It may end in hidden fields, which move with it. */
+  public void addMoved(Bytes row) {
+    int end =
+        new RowView(target.layout)
+            .wrapFirst(target.layout.fields().size(), row.array(), 0, row.length());
+    Bytes visible = Bytes.wrap(Arrays.copyOf(row.array(), end));
+    place(row, target.codec.get(visible, target.shardKeyPosition), 0);
+  }
+
   /** Returns the rows that belong on a shard. */
   public List<Bytes> rowsOn(int shard) {
     Part part = parts[shard];
@@ -144,6 +155,10 @@ public final class RowBatch {
     }
     Object shardKey =
         target.generatedShardKey == null ? givenShardKey : target.generatedShardKey.evaluate(row);
+    place(row, shardKey, origin);
+  }
+
+  private void place(Bytes row, @Nullable Object shardKey, long origin) {
     // Any shard will refuse a NULL key, in PostgreSQL's words.
     int shard =
         shardKey == null

@@ -27,7 +27,7 @@ record Mover(RowBatch.Target target, ShardStep insert) {
   void move(Execution execution, List<Bytes> rows) {
     if (!rows.isEmpty()) {
       RowBatch batch = new RowBatch(target, execution.shardCount());
-      rows.forEach(row -> batch.add(row, 0));
+      rows.forEach(batch::addMoved);
       insert.run(execution, batch.route(insert.arguments(execution))).close();
     }
   }

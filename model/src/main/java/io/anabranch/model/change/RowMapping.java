@@ -89,6 +89,11 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
     return byId;
   }
 
+  /** Returns the same mapping for rows of a layout that has all the fields which it reads. */
+  public RowMapping reading(Layout layout) {
+    return layout.equals(from) ? this : new RowMapping(layout, to, values);
+  }
+
   /** Returns whether nothing about a row changes, not even a field's type. */
   public boolean isIdentity() {
     return equals(identity(from));

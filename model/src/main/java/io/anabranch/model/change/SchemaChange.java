@@ -1,6 +1,7 @@
 package io.anabranch.model.change;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lineages the steps behind each table's change, where they are known
  * @param types the enums that change. Each table that uses one is altered with it
+ * @param reversal set if the change reverts a merge
  */
 @EncodedOnce
 public record SchemaChange(
@@ -30,7 +32,8 @@ public record SchemaChange(
     @Nullable Map<TableId, ColumnLineage> lineages,
     @Nullable List<TypeChange> types,
     @Nullable List<CommentChange> comments,
-    @Nullable List<NamespaceChange> namespaces) {
+    @Nullable List<NamespaceChange> namespaces,
+    @Nullable Reversal reversal) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
 
   public SchemaChange {
@@ -43,6 +46,15 @@ public record SchemaChange(
 
   public SchemaChange(List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
     this(tables, lineages, null, null, null);
+  }
+
+  public SchemaChange(
+      List<TableChange> tables,
+      @Nullable Map<TableId, ColumnLineage> lineages,
+      @Nullable List<TypeChange> types,
+      @Nullable List<CommentChange> comments,
+      @Nullable List<NamespaceChange> namespaces) {
+    this(tables, lineages, types, comments, namespaces, null);
   }
 
   public SchemaChange(List<TableChange> tables) {
@@ -85,6 +97,27 @@ public record SchemaChange(
         namespaces().stream().map(NamespaceChange::reversed).toList());
   }
 
+  /** Returns this change with other changes to its tables, and all else as it is. */
+  public SchemaChange withTables(List<TableChange> others) {
+    return new SchemaChange(
+        others,
+        lineages,
+        types,
+        comments,
+        namespaces,
+        reversal == null ? null : reversal.of(others));
+  }
+
+  SchemaChange with(Reversal reverts) {
+    return new SchemaChange(tables, lineages, types, comments, namespaces, reverts);
+  }
+
+  /** Returns this change of tables, with the types, comments and namespaces of another. */
+  public SchemaChange withDefinitions(SchemaChange other) {
+    return new SchemaChange(
+        tables, lineages, other.types, other.comments, other.namespaces, reversal);
+  }
+
   /** Returns the change of one table. */
   public static SchemaChange of(TableChange table, ColumnLineage lineage) {
     return new SchemaChange(List.of(table), Map.of(table.id(), lineage));
@@ -124,6 +157,13 @@ public record SchemaChange(
    * logged when a way back for most values was enough, and every replica must still apply it so.
    */
   public Optional<RowMapping.Inverse> inverseOf(TableChange.Altered table) {
+    if (Hidden.hasColumns(table.before()) || Hidden.hasColumns(table.after())) {
+      return inverseOf(StoredChanges.visibleColumns(table))
+          .map(back -> StoredChanges.stored(back, table));
+    }
+    if (reversal != null) {
+      return Optional.of(reversal.inverseOf(table.id()));
+    }
     return lineages == null
         ? table.rows().inverse(table.before(), Conversions::undoMostValues)
         : table.rows().inverse(table.before());

@@ -1,11 +1,14 @@
 package io.anabranch.model.expr;
 
 import static io.anabranch.model.expr.Library.ANY;
+import static io.anabranch.model.type.Type.Kind.BOOLEAN;
 import static io.anabranch.model.type.Type.Kind.DOUBLE;
 import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 import static io.anabranch.model.type.Type.Kind.UUID;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.type.Values;
 import java.util.random.RandomGenerator;
@@ -41,6 +44,14 @@ final class GeneralFunctions {
     library
         .define("anabranch_shard_of", INTEGER, ANY, INTEGER)
         .as(a -> (long) Sharding.shardOf(a.type(0), a.value(0), (int) Math.max(a.integer(1), 1)));
+    library
+        .define("anabranch_require", BOOLEAN, BOOLEAN, TEXT)
+        .as(a -> {
+          if (!Boolean.TRUE.equals(a.value(0))) {
+            throw new SqlException(SqlState.DATA_EXCEPTION, String.valueOf(a.value(1)));
+          }
+          return true;
+        });
     library
         .define("random", DOUBLE)
         .volatility(Volatility.VOLATILE)

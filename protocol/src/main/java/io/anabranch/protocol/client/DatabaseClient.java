@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
@@ -77,7 +78,8 @@ public final class DatabaseClient {
     if (cached != null && cached.version() >= shown.version()) {
       return cached;
     }
-    schema = shown;
-    return shown;
+    Schema visible = Hidden.strip(shown);
+    schema = visible;
+    return visible;
   }
 }

@@ -15,6 +15,7 @@ import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Layout;
@@ -49,6 +50,7 @@ public final class TableRules {
   private final RowView view;
   private final Buffer scratch = new Buffer();
   private final int shardKeyField;
+  private final @Nullable HiddenFields hidden;
   private final List<Computed> generated = new ArrayList<>();
   private final List<Condition> checks = new ArrayList<>();
   private final List<Encoder> encoders = new ArrayList<>();
@@ -61,6 +63,7 @@ public final class TableRules {
     this.codec = new RowCodec(layout);
     this.view = new RowView(layout);
     this.frame = new Frame(layout);
+    this.hidden = Hidden.hasColumns(table) ? new HiddenFields(table) : null;
     this.shardKeyField = field(table.shardKey());
     for (int field = 0; field < table.columns().size(); field++) {
       Expr expression = table.columns().get(field).generated();
@@ -99,7 +102,8 @@ public final class TableRules {
   }
 
   /** Returns the row with its generated columns computed, or throws the rule that it breaks. */
-  public Bytes complete(Bytes row) {
+  public Bytes complete(Bytes given) {
+    Bytes row = hidden == null ? given : hidden.addTo(given);
     Bytes completed = row;
     if (!generated.isEmpty()) {
       var values = new ArrayList<>(codec.decode(row));

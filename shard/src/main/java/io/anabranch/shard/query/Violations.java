@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
@@ -72,7 +73,7 @@ public final class Violations {
   }
 
   private static String failingRow(TableRules rules, Bytes row) {
-    List<Column> columns = rules.table().columns();
+    List<Column> columns = Hidden.strip(rules.table()).columns();
     return IntStream.range(0, columns.size())
         .mapToObj(field -> clip(text(columns.get(field).type(), rules.codec().get(row, field))))
         .collect(Collectors.joining(", ", "Failing row contains (", ")."));

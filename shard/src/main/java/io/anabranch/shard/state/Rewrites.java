@@ -4,6 +4,7 @@ import com.google.common.collect.MapMaker;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
@@ -44,7 +45,7 @@ public final class Rewrites {
     var formerOwners = new HashMap<String, TableId>();
     var tables = new ArrayList<Table>();
     var rewritten = new HashSet<TableId>();
-    for (TableChange table : change.tables()) {
+    for (TableChange table : StoredChanges.visible(change).tables()) {
       switch (table) {
         case TableChange.Created(Table after) -> tables.add(after);
         case TableChange.Dropped(Table before) -> formerOwners.put(before.name(), before.id());

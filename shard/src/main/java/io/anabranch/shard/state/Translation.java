@@ -2,18 +2,23 @@ package io.anabranch.shard.state;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableChange.Altered;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries changes of rows through a schema change. It is for one thread. */
@@ -22,6 +27,7 @@ public final class Translation {
   private final Map<TableId, Altered> altered = new HashMap<>();
   private final Set<TableId> dropped = new HashSet<>();
   private final Map<TableId, Translator> translators = new HashMap<>();
+  private final Map<TableId, List<Consumer<Bytes>>> requirements = new HashMap<>();
 
   public Translation(SchemaChange change) {
     this.change = change;
@@ -53,14 +59,34 @@ public final class Translation {
     Altered alteration = altered.get(table);
     return alteration == null
         ? !dropped.contains(table)
-        : alteration.after().id().equals(table) && Translator.keepsKey(alteration.rows());
+        : alteration.after().id().equals(table)
+            && !Hidden.is(alteration.after())
+            && Translator.keepsKey(alteration.rows());
   }
 
   /** Translates a row of an altered table, or throws the reason that it does not convert. */
   public Translator.Translated translate(Altered alteration, Bytes row) {
+    if (change.reversal() != null) {
+      requirements
+          .computeIfAbsent(alteration.id(), _ -> requirementsOf(alteration))
+          .forEach(check -> check.accept(row));
+    }
     return translators
         .computeIfAbsent(alteration.before().id(), table -> new Translator(alteration.rows()))
         .translate(row);
+  }
+
+  private List<Consumer<Bytes>> requirementsOf(Altered alteration) {
+    return Objects.requireNonNull(change.reversal()).requirementsOf(alteration.id()).stream()
+        .<Consumer<Bytes>>map(required -> {
+          Evaluator holds = Evaluator.compile(required.condition(), alteration.rows().from());
+          return row -> {
+            if (Boolean.FALSE.equals(holds.evaluate(row))) {
+              throw new SqlException(Reversal.NEW_DATA, required.reason());
+            }
+          };
+        })
+        .toList();
   }
 
   /**

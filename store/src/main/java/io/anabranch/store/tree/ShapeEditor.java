@@ -143,6 +143,12 @@ final class ShapeEditor {
 
   private Tree redefine(TreeId id, Tree present, TreeDef definition) {
     Spaces spaces = present.spaces();
+    if (spaces != null
+        && present.definition() instanceof TreeDef.Root old
+        && definition instanceof TreeDef.Rows rows
+        && rows.mapping().to().fields().size() < old.layout().fields().size()) {
+      return new Tree(rows, spaces.under(old.layout(), rows.mapping().to(), Map.of()), true);
+    }
     if (!(definition instanceof TreeDef.Root root)) {
       return new Tree(definition, spaces, spaces != null);
     }

@@ -127,6 +127,23 @@ public final class Control {
     return merge.state() == MergeStatus.State.MERGED;
   }
 
+  /** Returns the rows that block the revert, or none once it is done. */
+  List<Misfits.Misfit> revert(String branch, List<String> fills, boolean discardNewData) {
+    note("revert", branch + " " + fills);
+    try {
+      finish(api.revertMerge(branch, new Messages.Revert(fills, discardNewData)));
+      return List.of();
+    } catch (ApiException e) {
+      note("refused", e.problem().toString());
+      assertThat(e.problem().misfits()).as(this::story).isNotEmpty();
+      return e.problem().misfits();
+    }
+  }
+
+  void finishMerge(String branch) {
+    run("finish", branch, () -> finish(api.finishMerge(branch)));
+  }
+
   Diff diff(String branch) {
     return api.diff(branch);
   }

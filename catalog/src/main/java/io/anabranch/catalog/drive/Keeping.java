@@ -1,0 +1,127 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.RevertWindow;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchPlan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What production's switches do about the values that are kept for reverts. The catalog's schemas
+ * are those that clients see, and only the plans that it sends to the shards know of hidden
+ * columns.
+ */
+final class Keeping {
+  private Keeping() {}
+
+  /**
+   * Returns a change as the shards make it. It drops whatever its tables kept for earlier merges.
+   */
+  static SchemaChange stored(CatalogState state, SchemaChange change) {
+    Map<TableId, Table> tables = new HashMap<>();
+    overlapping(state, change).forEach(window -> tables.putAll(window.kept().storedTables()));
+    return StoredChanges.startingFrom(tables, change);
+  }
+
+  /** Plans a merge's switch, which keeps what its revert needs unless it was told not to. */
+  static SwitchPlan planMerge(Draft draft, long mergeId, SchemaChange change, long seed) {
+    CatalogState state = draft.state();
+    long version = state.production().current().version();
+    RevertWindow window = state.windows().get(mergeId);
+    if (window == null || window.length().isZero()) {
+      return new SwitchPlan(version, stored(state, change), null);
+    }
+    KeptMerge kept = KeptMerge.of(change, draft::nextNumber, now(draft), seed);
+    draft.put(window.with(kept));
+    return SwitchPlan.revertible(
+        version, stored(state, kept.change()), kept.revert(Map.of(), false));
+  }
+
+  /** Records a swap of production, which ends the chance to revert earlier merges of its tables. */
+  static void swapped(Draft draft, SchemaChange stored) {
+    overlapping(draft.state(), stored)
+        .forEach(window -> draft.put(window.without(tablesOf(stored))));
+    draft.changeProduction(StoredChanges.visible(stored));
+  }
+
+  /** Starts the time in which a merge that has swapped can be reverted. */
+  static void open(Draft draft, long mergeId) {
+    RevertWindow window = draft.state().windows().get(mergeId);
+    if (window != null && window.planned() != null) {
+      draft.put(window.openedAt(draft.now()));
+    }
+  }
+
+  /** Says which merges can no longer be reverted once a change has swapped. */
+  static List<String> warnings(CatalogState state, SchemaChange change) {
+    return overlapping(state, change).stream()
+        .filter(RevertWindow::isOpen)
+        .map(window ->
+            "This merge ends the chance to revert the merge of %s, which changed the same table."
+                .formatted(state.merge(window.mergeId()).branchName()))
+        .toList();
+  }
+
+  /**
+   * Returns whether the mirror must stay although no branch is left. A branch's own deletes outlast
+   * a change of key only if a majority has the mirror, and a first seed starts on one replica.
+   */
+  static boolean holdsMirror(CatalogState state) {
+    return state.windows().values().stream()
+        .anyMatch(window -> window.isOpen() && window.kept().changesKeys());
+  }
+
+  /** Forgets a window, and deletes a mirror that may have stayed for it alone. */
+  static void close(Draft draft, long mergeId, String user) {
+    RevertWindow window = draft.state().windows().get(mergeId);
+    if (window == null) {
+      return;
+    }
+    draft.add(new Edit.RemoveWindow(mergeId));
+    if (draft.state().branches().isEmpty()
+        && (window.superseded() || window.kept().changesKeys())) {
+      Merge merge = draft.state().merge(mergeId);
+      draft.put(
+          new Task(
+              "release-" + mergeId,
+              merge.branch(),
+              merge.branchName(),
+              user,
+              new Task.Drop(),
+              false));
+    }
+  }
+
+  static Environment now(Draft draft) {
+    return Environment.at(draft.now().toEpochMilli(), Environment.DEFAULT.timeZone());
+  }
+
+  private static List<RevertWindow> overlapping(CatalogState state, SchemaChange change) {
+    Set<TableId> tables = tablesOf(change);
+    return state.windows().values().stream()
+        .filter(window ->
+            window.isSwapped()
+                && window.kept().change().tables().stream()
+                    .map(TableChange::id)
+                    .anyMatch(tables::contains))
+        .toList();
+  }
+
+  private static Set<TableId> tablesOf(SchemaChange change) {
+    return change.tables().stream().map(TableChange::id).collect(Collectors.toSet());
+  }
+}

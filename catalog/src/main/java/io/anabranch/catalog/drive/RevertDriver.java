@@ -1,0 +1,177 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Problem;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.ProductionQueue;
+import io.anabranch.catalog.state.RevertWindow;
+import io.anabranch.catalog.state.Switch;
+import io.anabranch.catalog.state.SwitchReport;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.model.change.Reversal;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.SwitchPlan;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the chance to revert a merge, by reverting or finishing it. Either is one schema switch. */
+final class RevertDriver implements SwitchDriver.Owner {
+  private static final Duration RECHECK = Duration.ofSeconds(1);
+
+  private final Leader leader;
+  private final Term term;
+  private final SwitchDriver driver;
+  private final Task task;
+  private final Task.CloseWindow command;
+
+  RevertDriver(Leader leader, CutGuard cuts, Task task, Task.CloseWindow command) {
+    this.leader = leader;
+    this.term = leader.term();
+    this.driver = new SwitchDriver(leader, cuts, task);
+    this.task = task;
+    this.command = command;
+  }
+
+  void run() {
+    while (term.state().findSwitch(task).isEmpty()) {
+      CatalogState state = term.state();
+      if (!state.tasks().containsKey(task.id())) {
+        return;
+      }
+      long seed = leader.scheduler().random().nextLong();
+      if (!term.decide(draft -> plan(draft, seed))) {
+        term.awaitUntil(
+            next -> !next.switches().keySet().equals(state.switches().keySet()), RECHECK);
+      }
+    }
+    driver.run(this);
+  }
+
+  /** Plans the switch or ends the task, and returns false if another task must end first. */
+  private boolean plan(Draft draft, long seed) {
+    CatalogState state = draft.state();
+    SwitchPlan plan =
+        switch (command) {
+          case Task.RevertMerge revert
+              when state.merge(revert.mergeId()).state() != MergeStatus.State.REVERTED ->
+              RevertPlanner.plan(state, revert, Keeping.now(draft), seed);
+          case Task.RevertMerge _, Task.FinishMerge _ -> finish(state);
+        };
+    if (state.switches().keySet().stream()
+        .map(state.tasks()::get)
+        .anyMatch(this::closesSameWindow)) {
+      return false;
+    }
+    if (plan == null) {
+      Keeping.close(draft, command.mergeId(), task.user());
+      draft.end(task.done());
+      return true;
+    }
+    var queue = new ProductionQueue(state);
+    List<Task> ahead = queue.ahead(task, plan.change()).toList();
+    for (Task other : ahead) {
+      if (!other.cancelled()) {
+        queue.mergeOf(other).ifPresent(RevertDriver::refuseBeside);
+      }
+    }
+    if (ahead.isEmpty()) {
+      long id = draft.nextNumber();
+      draft.put(task, new Switch(id, DatabaseId.PRODUCTION, queue.beside(id, plan), List.of()));
+    }
+    return ahead.isEmpty();
+  }
+
+  private boolean closesSameWindow(Task other) {
+    return other.command() instanceof Task.CloseWindow close
+        && close.mergeId() == command.mergeId();
+  }
+
+  /** Returns null if nothing is kept on the shards. */
+  private @Nullable SwitchPlan finish(CatalogState state) {
+    RevertWindow window = state.windows().get(command.mergeId());
+    SchemaChange change = window == null ? SchemaChange.NONE : window.kept().finish();
+    return change.isEmpty()
+        ? null
+        : new SwitchPlan(state.production().current().version(), change, null);
+  }
+
+  private static void refuseBeside(Merge other) {
+    throw new Stopped(
+        Failure.refused(
+            "the merge of %s is changing the same table; wait for it, or run: anabranch merge cancel %s"
+                .formatted(other.branchName(), other.branchName())));
+  }
+
+  @Override
+  public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
+    SwitchDriver.Built built = build.get();
+    if (built.misfitCount() > 0) {
+      throw new Stopped(blocked(built));
+    }
+    return true;
+  }
+
+  private static Failure blocked(SwitchDriver.Built built) {
+    List<Failure.ShardMisfit> named =
+        Refusals.name(built).stream().map(RevertDriver::explain).toList();
+    long newData =
+        named.stream().filter(found -> found.misfit().state() == Reversal.NEW_DATA).count();
+    List<String> hints = new ArrayList<>();
+    if (newData < named.size()) {
+      hints.add(
+          "Fix or delete the rows that do not fit, or give a dropped or rewritten column its missing values with --fill 'column = expression'.");
+    }
+    if (newData > 0) {
+      hints.add(
+          "To lose what was written to the columns and tables that the merge added, use --discard-new-data.");
+    }
+    return new Failure(
+        Problem.Kind.REFUSED,
+        SqlState.CHECK_VIOLATION,
+        "the revert is blocked by rows of production that the old schema cannot hold",
+        null,
+        String.join("\n", hints),
+        List.of(),
+        named);
+  }
+
+  /** A shard names no key for the rows of a table that had to be empty. */
+  private static Failure.ShardMisfit explain(Failure.ShardMisfit found) {
+    Misfit misfit = found.misfit();
+    return misfit.key().isEmpty()
+        ? new Failure.ShardMisfit(
+            found.shard(),
+            new Misfit(
+                misfit.table(),
+                List.of(),
+                Reversal.NEW_DATA,
+                "the merge added this table, and it holds rows"))
+        : found;
+  }
+
+  @Override
+  public void swapped(Draft draft, Switch change, SwitchReport report) {
+    Keeping.close(draft, command.mergeId(), task.user());
+    Keeping.swapped(draft, change.plan().change());
+    if (command instanceof Task.RevertMerge) {
+      Merge merge = draft.state().merge(command.mergeId());
+      draft.put(merge.reverted(report, draft.now()));
+      draft.audit(
+          task.user(),
+          "merge.reverted",
+          merge.branchName(),
+          "production's schema is at version " + draft.state().production().current().version());
+    }
+    draft.end(task.done());
+  }
+}

@@ -1,0 +1,138 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.api.Problem;
+import io.anabranch.base.SqlException;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.RevertWindow;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.model.change.CommentChange;
+import io.anabranch.model.change.EnumVersions;
+import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.NamespaceChange;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
+import io.anabranch.model.change.TypeChange;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.SchemaObject;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.EnumType;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.sql.edit.Fills;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Works out the switch that reverts a merge, and refuses one that cannot succeed. */
+final class RevertPlanner {
+  private RevertPlanner() {}
+
+  /** Returns the plan, or throws {@link Stopped}. */
+  static SwitchPlan plan(CatalogState state, Task.RevertMerge revert, Environment now, long seed) {
+    String branch = state.merge(revert.mergeId()).branchName();
+    RevertWindow window = state.windows().get(revert.mergeId());
+    if (window == null || !window.isOpen()) {
+      throw new Stopped(tooLate(branch));
+    }
+    KeptMerge kept = window.kept();
+    SchemaChange change;
+    try {
+      change =
+          kept.revert(
+              Fills.bind(
+                  revert.fills(),
+                  kept.fillable(),
+                  state.production().current()::findType,
+                  now,
+                  seed),
+              revert.discardsNewData());
+    } catch (SqlException invalid) {
+      throw new Stopped(Failure.of(invalid).as(Problem.Kind.BAD_REQUEST));
+    }
+    Schema present = state.production().current();
+    SchemaChange definitions = kept.change().definitionsReversed();
+    Schema reverted = StoredChanges.visible(change).withDefinitions(definitions).applyTo(present);
+    requireFreeNames(branch, reverted.tables().stream().flatMap(RevertPlanner::relationNames));
+    requireFreeNames(
+        branch,
+        Stream.concat(
+            reverted.tables().stream().map(Table::name),
+            reverted.types().stream().map(EnumType::name)));
+    requireSameTypes(branch, definitions, present, reverted);
+    return SwitchPlan.direct(
+        present.version(),
+        change.withDefinitions(definitionsBetween(present, reverted)),
+        revert.discardsNewData() ? Set.of() : kept.createdTables());
+  }
+
+  private static Failure tooLate(String branch) {
+    return Failure.refused(
+        "the merge of "
+            + branch
+            + " can no longer be reverted: its time has run out, it was finished, or a later change took one of its tables");
+  }
+
+  /** Later changes may have added comments and namespaces, so the merge's own are not enough. */
+  private static SchemaChange definitionsBetween(Schema present, Schema reverted) {
+    Map<Long, String> comments = new HashMap<>(reverted.comments());
+    comments
+        .keySet()
+        .retainAll(SchemaObject.allOf(reverted).map(SchemaObject::id).collect(Collectors.toSet()));
+    return new SchemaChange(
+        List.of(),
+        null,
+        TypeChange.between(present.types(), reverted.types()),
+        CommentChange.between(present.comments(), comments),
+        NamespaceChange.between(present.namespaces(), reverted.namespaces()));
+  }
+
+  /**
+   * A later change may have altered, dropped or used a type without touching the merge's tables.
+   */
+  private static void requireSameTypes(
+      String branch, SchemaChange back, Schema present, Schema reverted) {
+    Stream<EnumType> changed =
+        back.types().stream()
+            .filter(
+                type -> !Objects.equals(type.before(), present.findType(type.id()).orElse(null)))
+            .map(type ->
+                Objects.requireNonNull(type.before() == null ? type.after() : type.before()));
+    Stream<EnumType> missing =
+        reverted.tables().stream()
+            .flatMap(EnumVersions::usedBy)
+            .filter(type -> !reverted.types().contains(type));
+    Stream.concat(changed, missing)
+        .findFirst()
+        .ifPresent(type -> {
+          throw new Stopped(
+              Failure.refused(
+                  "the merge of %s cannot be reverted, because a later change altered or uses the type \"%s\""
+                      .formatted(branch, type.name())));
+        });
+  }
+
+  private static void requireFreeNames(String branch, Stream<String> all) {
+    Set<String> names = new HashSet<>();
+    all.filter(name -> !names.add(name))
+        .findFirst()
+        .ifPresent(name -> {
+          throw new Stopped(
+              Failure.refused(
+                  "the merge of %s cannot be reverted while another table, index or type is named \"%s\"; rename or drop that one first"
+                      .formatted(branch, name)));
+        });
+  }
+
+  private static Stream<String> relationNames(Table table) {
+    return Stream.concat(
+        Stream.of(table.name(), table.primaryKey().name()),
+        table.indexes().stream().map(Index::name));
+  }
+}

@@ -1,0 +1,128 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Role;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.RevertWindow;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and queues the commands that revert or finish a merge. They outlive the merge's branch.
+ */
+final class RevertCommands {
+  private static final Duration DEFAULT_KEEP = Duration.ofMinutes(30);
+  private static final Duration LONGEST_KEEP = Duration.ofDays(30);
+  private static final int MOST_FILLS = 1_600;
+
+  private final Term term;
+
+  RevertCommands(Leader leader) {
+    this.term = leader.term();
+  }
+
+  /** Sets for how long after its swap a merge that is being applied can be reverted. */
+  static void keep(Draft draft, Merge merge, @Nullable Long seconds) {
+    if (seconds != null && (seconds < 0 || seconds > LONGEST_KEEP.toSeconds())) {
+      throw new ApiException(
+          Kind.BAD_REQUEST, "a merge is kept for 0 seconds to " + LONGEST_KEEP.toDays() + " days");
+    }
+    RevertWindow window = draft.state().windows().get(merge.id());
+    if (!merge.isUnderWay()) {
+      draft.put(
+          RevertWindow.wanted(
+              merge.id(), seconds == null ? DEFAULT_KEEP : Duration.ofSeconds(seconds)));
+    } else if (seconds != null
+        && window != null
+        && (window.planned() != null || !draft.state().switches().containsKey(merge.taskId()))) {
+      draft.put(window.withLength(Duration.ofSeconds(seconds)));
+    } else if (seconds != null && seconds > 0) {
+      throw Guards.refused(
+          "the merge of %s was built to keep nothing; cancel it and request it again"
+              .formatted(merge.branchName()));
+    }
+  }
+
+  /** Returns the id of the operation. */
+  String revert(Caller caller, String name, Messages.Revert request) {
+    List<String> fills = Objects.requireNonNullElse(request.fill(), List.of());
+    if (fills.size() > MOST_FILLS || fills.stream().anyMatch(Objects::isNull)) {
+      throw new ApiException(
+          Kind.BAD_REQUEST, "a revert takes at most " + MOST_FILLS + " fills, each a string");
+    }
+    String detail =
+        String.join("; ", fills) + (request.discardNewData() ? " (discarding new data)" : "");
+    return submit(
+        caller,
+        name,
+        "revert",
+        detail.strip(),
+        id -> new Task.RevertMerge(id, fills, request.discardNewData()));
+  }
+
+  /** Returns the id of the operation. */
+  String finish(Caller caller, String name) {
+    return submit(caller, name, "finish", "", Task.FinishMerge::new);
+  }
+
+  private String submit(
+      Caller caller, String name, String verb, String detail, LongFunction<Task.Command> command) {
+    term.update(draft -> {
+      CatalogState state = draft.state();
+      if (state.knowsTask(caller.taskId())) {
+        return;
+      }
+      Merge merge = lastSwapped(state, name);
+      requireSteward(caller, state, merge, verb);
+      Guards.enqueue(
+          draft,
+          new Task(
+              caller.taskId(),
+              DatabaseId.PRODUCTION,
+              name,
+              caller.name(),
+              command.apply(merge.id()),
+              false));
+      draft.audit(caller.name(), "merge." + verb, name, detail);
+    });
+    return caller.taskId();
+  }
+
+  private static Merge lastSwapped(CatalogState state, String name) {
+    return state.merges().sequencedValues().reversed().stream()
+        .filter(merge -> merge.branchName().equals(name))
+        .filter(merge -> merge.state() == State.MERGED || merge.state() == State.REVERTED)
+        .findFirst()
+        .orElseThrow(() ->
+            state.findBranch(name).isEmpty()
+                ? Guards.noSuchBranch(name)
+                : Guards.refused("branch " + name + " has not been merged"));
+  }
+
+  /** Whoever may apply a merge may revert it. */
+  private static void requireSteward(Caller caller, CatalogState state, Merge merge, String verb) {
+    Branch branch = state.branches().get(merge.branch());
+    if (!caller.name().equals(merge.signatures().requested().user())
+        && !(branch == null
+            ? caller.user().may(Role.APPROVER)
+            : Guards.isSteward(caller, branch))) {
+      throw new ApiException(
+          Kind.FORBIDDEN,
+          "only its requester, the branch's owner, an approver or an administrator may %s the merge of %s"
+              .formatted(verb, merge.branchName()));
+    }
+  }
+}

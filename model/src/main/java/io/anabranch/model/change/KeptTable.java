@@ -1,0 +1,223 @@
+package io.anabranch.model.change;
+
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.expr.Volatility;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Hidden;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Type;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table that a merge altered, with {@link Hidden} columns for whatever the merge would destroy.
+ * So the old row is a pure function of the stored one, and a revert is a schema change like any
+ * other.
+ *
+ * <ul>
+ *   <li>A dropped column stays, under its own id.
+ *   <li>A rewritten column has its old value, and the value that the merge gave it. While it still
+ *       has the latter, the former is right.
+ *   <li>An added column that differs from row to row has the value that the merge gave it, which
+ *       tells whether a client has written another.
+ *   <li>One boolean is true in the rows that the merge found, and NULL in those inserted since.
+ * </ul>
+ *
+ * @param merged the change as clients see it
+ * @param stored the table on the shards after it
+ */
+record KeptTable(TableChange.Altered merged, Table stored) {
+  private static final String FOUND = Hidden.name("found");
+
+  /** Returns a visible change with the hidden columns added to its result. */
+  static TableChange.Altered keep(
+      TableChange.Altered merged, LongSupplier ids, Environment now, long seed) {
+    Table after = merged.after();
+    Map<ColumnId, Expr> forward = merged.rows().valuesById();
+    List<Column> hidden = new ArrayList<>();
+    List<Expr> values = new ArrayList<>(merged.rows().values());
+    for (Column old : writable(merged.before())) {
+      Expr value = forward.get(old.id());
+      if (value == null) {
+        Expr preset =
+            old.defaultValue() == null
+                ? null
+                : Exprs.pin(
+                    old.defaultValue(),
+                    now,
+                    seed + old.id().value(),
+                    after.layout().keyReferences());
+        hidden.add(hidden(old.id(), oldName(old), old.type(), preset));
+        values.add(old.reference());
+      } else if (undo(merged, old.id()).isEmpty()) {
+        hidden.add(hidden(new ColumnId(ids.getAsLong()), oldName(old), old.type(), null));
+        values.add(old.reference());
+        hidden.add(hidden(new ColumnId(ids.getAsLong()), mergedName(old), value.type(), null));
+        values.add(value);
+      }
+    }
+    if (!hidden.isEmpty()) {
+      hidden.add(hidden(new ColumnId(ids.getAsLong()), FOUND, Type.BOOLEAN, null));
+      values.add(Exprs.TRUE);
+    }
+    for (Column added : added(merged)) {
+      Expr value = Objects.requireNonNull(forward.get(added.id()));
+      if (!Conversions.isConstant(value)) {
+        hidden.add(
+            hidden(
+                new ColumnId(ids.getAsLong()),
+                mergedName(added),
+                added.type(),
+                fixedDefault(added)));
+        values.add(value);
+      }
+    }
+    Table stored = Hidden.extend(after, hidden);
+    return new TableChange.Altered(
+        merged.before(), stored, new RowMapping(merged.rows().from(), stored.layout(), values));
+  }
+
+  /** Returns an old column's value over its new one, if that is exact for every value. */
+  static Optional<Expr> undo(TableChange.Altered merged, ColumnId column) {
+    boolean wasGenerated = merged.before().findColumn(column).map(Column::generated).isPresent();
+    return merged
+        .after()
+        .findColumn(column)
+        .filter(next -> (next.generated() != null) == wasGenerated)
+        .map(_ -> merged.rows().valuesById().get(column))
+        .flatMap(value -> Conversions.undo(value, column))
+        .map(KeptTable::exact);
+  }
+
+  /** An exact cast to a narrower integer is known to keep the stored bytes, so it needs no copy. */
+  private static Expr exact(Expr back) {
+    return back instanceof Expr.Cast cast
+            && cast.type().isInteger()
+            && !Casts.keepsBytes(cast.operand().type(), cast.type())
+        ? new Expr.ExactCast(cast.type(), cast.operand(), null)
+        : back;
+  }
+
+  /** Returns the old columns that the merge dropped or rewrote. */
+  List<Column> fillable() {
+    return writable(merged.before()).stream()
+        .filter(old -> undo(merged, old.id()).isEmpty())
+        .toList();
+  }
+
+  /**
+   * Returns the change back to the old table.
+   *
+   * @param fills for fillable columns, the value where the old one is not known
+   */
+  TableChange.Altered revert(Map<ColumnId, Expr> fills) {
+    Table before = merged.before();
+    Map<ColumnId, Expr> back = new HashMap<>();
+    for (Column old : writable(before)) {
+      back.put(
+          old.id(), undo(merged, old.id()).orElseGet(() -> keptValue(old, fills.get(old.id()))));
+    }
+    for (Column old : before.columns()) {
+      Expr generated = old.generated();
+      if (generated != null) {
+        back.put(
+            old.id(), undo(merged, old.id()).orElseGet(() -> Exprs.substitute(generated, back)));
+      }
+    }
+    return new TableChange.Altered(
+        stored, before, RowMapping.of(stored.layout(), before.layout(), back));
+  }
+
+  private Expr keptValue(Column old, @Nullable Expr fill) {
+    Expr kept = stored.column(oldName(old)).reference();
+    Expr found = stored.column(FOUND).reference();
+    Expr forward = merged.rows().valuesById().get(old.id());
+    if (forward == null) {
+      return fill == null
+          ? kept
+          : new Expr.Case(old.type(), List.of(new Expr.When(found, kept)), fill);
+    }
+    Column present = merged.after().column(old.id());
+    Expr unchanged =
+        new Expr.And(
+            List.of(found, same(present.reference(), stored.column(mergedName(old)).reference())));
+    return new Expr.Case(
+        old.type(),
+        List.of(new Expr.When(unchanged, kept)),
+        fill != null ? fill : Preimages.of(forward, old, present));
+  }
+
+  /** Returns, for each added column, the condition that no client has written to it. */
+  List<Reversal.Requirement> unwritten() {
+    Map<ColumnId, Expr> forward = merged.rows().valuesById();
+    return added(merged).stream()
+        .map(added -> {
+          Stream<Expr> untouched =
+              stored
+                  .findColumn(mergedName(added))
+                  .map(first -> Stream.<Expr>of(first.reference()))
+                  .orElseGet(() ->
+                      Stream.concat(
+                          Stream.of(Objects.requireNonNull(forward.get(added.id()))),
+                          Stream.ofNullable(fixedDefault(added))));
+          return new Reversal.Requirement(
+              stored.id(),
+              new Expr.Or(
+                  untouched.distinct().map(value -> same(added.reference(), value)).toList()),
+              "column \"%s\" has a value that was written since the merge".formatted(added.name()));
+        })
+        .toList();
+  }
+
+  static Expr same(Expr left, Expr right) {
+    return new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, left, right));
+  }
+
+  private static List<Column> writable(Table table) {
+    return table.columns().stream().filter(column -> column.generated() == null).toList();
+  }
+
+  /** Returns the columns that clients can write now and could not before. */
+  private static List<Column> added(TableChange.Altered merged) {
+    return writable(merged.after()).stream()
+        .filter(column ->
+            merged
+                .before()
+                .findColumn(column.id())
+                .filter(old -> old.generated() == null)
+                .isEmpty())
+        .toList();
+  }
+
+  /** Returns what an insert that leaves the column out gives it, if that is always the same. */
+  private static @Nullable Expr fixedDefault(Column column) {
+    Expr value = StoredChanges.valueOnInsert(column);
+    return Exprs.volatility(value) == Volatility.IMMUTABLE && Conversions.isConstant(value)
+        ? value
+        : null;
+  }
+
+  private static Column hidden(ColumnId id, String name, Type type, @Nullable Expr onInsert) {
+    return new Column(id, name, type, false, onInsert, null, null);
+  }
+
+  private static String oldName(Column column) {
+    return Hidden.name("old " + column.id().value());
+  }
+
+  private static String mergedName(Column column) {
+    return Hidden.name("merged " + column.id().value());
+  }
+}

@@ -1,0 +1,91 @@
+package io.anabranch.model.change;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Works out backwards a value that was written after its column was rewritten. It undoes casts and
+ * exact arithmetic with constants, and the result counts only if rewriting it gives the value
+ * again.
+ */
+final class Preimages {
+  private Preimages() {}
+
+  /** Returns an old column's value over the present one. It fails where there is none. */
+  static Expr of(Expr forward, Column old, Column present) {
+    Expr nothing = Exprs.constant(old.type(), null);
+    Expr value = present.reference();
+    Expr candidate = nothing;
+    Expr fits = new Expr.And(List.of(new Expr.IsNull(value), Exprs.FALSE));
+    if (Exprs.columns(forward).equals(Set.of(old.id()))) {
+      candidate = solve(forward, value, UnaryOperator.identity()).orElse(nothing);
+      fits = KeptTable.same(Exprs.substitute(forward, Map.of(old.id(), candidate)), value);
+    }
+    String reason =
+        "the old value of column \"%s\" cannot be worked out from its present one"
+            .formatted(old.name());
+    Expr required =
+        Typing.function("anabranch_require", List.of(fits, Exprs.constant(Type.TEXT, reason)));
+    return new Expr.Case(old.type(), List.of(new Expr.When(required, candidate)), nothing);
+  }
+
+  /**
+   * Returns what the column must be for an expression over it to give a result.
+   *
+   * @param pin gives a cast the time zone in which the rewrite ran
+   */
+  private static Optional<Expr> solve(Expr forward, Expr result, UnaryOperator<Expr> pin) {
+    try {
+      return switch (forward) {
+        case Expr.ColumnRef _ -> Optional.of(result);
+        case Expr.Pinned pinned ->
+            solve(pinned.operand(), result, back -> new Expr.Pinned(pinned.environment(), back));
+        case Expr.Cast cast ->
+            solve(cast.operand(), pin.apply(Typing.cast(result, cast.operand().type())), pin);
+        case Expr.Call call when isExact(call.type()) && call.arguments().size() == 2 -> {
+          boolean onLeft = Conversions.isConstant(call.arguments().getLast());
+          Expr operand = call.arguments().get(onLeft ? 0 : 1);
+          Expr constant = call.arguments().get(onLeft ? 1 : 0);
+          yield Conversions.isConstant(constant) && isExact(operand.type())
+              ? undo(call, result, constant, onLeft)
+                  .flatMap(back -> solve(operand, Typing.cast(back, operand.type()), pin))
+              : Optional.empty();
+        }
+        default -> Optional.empty();
+      };
+    } catch (SqlException noSuchCast) {
+      return Optional.empty();
+    }
+  }
+
+  /** A division of integers drops its remainder, so it has no way back. */
+  private static Optional<Expr> undo(Expr.Call call, Expr result, Expr constant, boolean onLeft) {
+    return Optional.ofNullable(
+        switch (call.function()) {
+          case "+" -> Typing.operator("-", List.of(result, constant));
+          case "-" ->
+              onLeft
+                  ? Typing.operator("+", List.of(result, constant))
+                  : Typing.operator("-", List.of(constant, result));
+          case "*" -> Typing.operator("/", List.of(result, constant));
+          case "/" ->
+              onLeft && !call.type().isInteger()
+                  ? Typing.operator("*", List.of(result, constant))
+                  : null;
+          default -> null;
+        });
+  }
+
+  private static boolean isExact(Type type) {
+    return type.isInteger() || type.kind() == Type.Kind.NUMERIC;
+  }
+}

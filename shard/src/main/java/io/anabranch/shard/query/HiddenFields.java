@@ -1,0 +1,65 @@
+package io.anabranch.shard.query;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Frame;
+import io.anabranch.model.row.Buffer;
+import io.anabranch.model.row.RowFormat;
+import io.anabranch.model.row.RowView;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Hidden;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a new row the {@link Hidden} fields that its gateway does not know. It is for one thread.
+ */
+final class HiddenFields {
+  private record Field(Type type, @Nullable Evaluator preset) {}
+
+  private final int visibleCount;
+  private final RowView view;
+  private final Frame frame;
+  private final List<Field> fields;
+  private final Buffer out = new Buffer();
+
+  HiddenFields(Table table) {
+    Layout visible = Hidden.strip(table).layout();
+    visibleCount = visible.fields().size();
+    view = new RowView(visible);
+    frame = new Frame(visible);
+    fields = Hidden.columnsOf(table).stream().map(column -> field(column, visible)).toList();
+  }
+
+  private static Field field(Column column, Layout visible) {
+    return new Field(
+        column.type(),
+        column.defaultValue() == null ? null : Evaluator.compile(column.defaultValue(), visible));
+  }
+
+  /** A row that was updated, or that moved here from another shard, has them already. */
+  Bytes addTo(Bytes row) {
+    if (view.wrapFirst(visibleCount, row.array(), 0, row.length()) < row.length()) {
+      return row;
+    }
+    out.clear().put(row.array());
+    frame.row(row);
+    for (Field field : fields) {
+      RowFormat.put(field.type(), value(field), out);
+    }
+    return out.toBytes();
+  }
+
+  /** No insert may fail over the default of a column that its table no longer has. */
+  private @Nullable Object value(Field field) {
+    try {
+      return field.preset() == null ? null : field.preset().evaluate(frame);
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+}
