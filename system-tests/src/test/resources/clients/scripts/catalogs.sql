@@ -42,3 +42,7 @@ ALTER TABLE "Described" ALTER id TYPE bigint;
 ALTER SEQUENCE "Described_id_seq" AS bigint;
 ALTER SEQUENCE missing_seq AS bigint;
 SELECT max_value FROM pg_sequences WHERE sequencename = 'Described_id_seq';
+ALTER TABLE "Described" RENAME id TO number;
+ALTER SEQUENCE "Described_id_seq" RENAME TO "Described_number_seq";
+ALTER SEQUENCE missing_seq RENAME TO other_seq;
+SELECT pg_get_serial_sequence('"Described"', 'number');

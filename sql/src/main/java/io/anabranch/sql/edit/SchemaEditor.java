@@ -4,19 +4,16 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
-import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -99,7 +96,8 @@ public final class SchemaEditor {
           schema.comments().put(new CommentTargets(schema).idOf(comment), comment.text());
       case Ddl.CreateSchema create -> new NamespaceEdits(schema).create(create);
       case Ddl.DropSchema drop -> new NamespaceEdits(schema).drop(drop);
-      case Ddl.RetypeSequence retype -> retypeSequence(retype);
+      case Ddl.RetypeSequence retype -> new SequenceEdits(schema).retype(retype);
+      case Ddl.RenameSequence rename -> new SequenceEdits(schema).rename(rename);
       case Ddl.DropTable drop ->
           drop.names().forEach(name -> schema.table(name, drop.ifExists()).ifPresent(schema::drop));
       case Ddl.AlterTable alter ->
@@ -125,27 +123,6 @@ public final class SchemaEditor {
     return schema
         .tableOfIndex(name, ifExists, whenMissing)
         .map(table -> new ConstraintEdits(schema, table));
-  }
-
-  /** A counter always has its column's type, so all that is left is to check that it does. */
-  private void retypeSequence(Ddl.RetypeSequence retype) {
-    RelationName name = retype.name();
-    Optional<Column> counted =
-        schema.tables().stream()
-            .filter(table -> Objects.equals(table.namespace, name.namespace()))
-            .flatMap(table ->
-                table.columns.stream()
-                    .filter(column -> column.identity() != null)
-                    .filter(column ->
-                        DefaultNames.sequence(table.name, column.name()).equals(name.name())))
-            .findFirst();
-    if (counted.isEmpty()) {
-      schema.skipOrThrow(
-          retype.ifExists(),
-          new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
-    } else if (!counted.get().type().equals(Binder.type(retype.type(), schema.types()))) {
-      throw SqlException.unsupported("a sequence of another type than its column");
-    }
   }
 
   private void createTable(Ddl.CreateTable create) {

@@ -71,16 +71,7 @@ final class DdlParser {
 
   Ddl alter() {
     if (in.accept("sequence")) {
-      boolean ifExists = ifExists();
-      RelationName name = in.relation();
-      if (!in.accept("as")) {
-        throw unsupportedObject("ALTER SEQUENCE ...");
-      }
-      TypeName type = new TypeParser(in).type();
-      if (!in.atStatementEnd()) {
-        throw unsupportedObject("ALTER SEQUENCE ...");
-      }
-      return new Ddl.RetypeSequence(name, ifExists, type);
+      return alterSequence();
     }
     if (in.accept("type")) {
       return new EnumParser(in).alter();
@@ -101,6 +92,22 @@ final class DdlParser {
     RelationName name = in.relation();
     return new Ddl.AlterTable(
         name, ifExists, in.accept("rename") ? List.of(rename()) : in.list(this::action));
+  }
+
+  private Ddl alterSequence() {
+    boolean ifExists = ifExists();
+    RelationName name = in.relation();
+    if (in.accept("rename", "to")) {
+      return new Ddl.RenameSequence(name, ifExists, in.name());
+    }
+    if (!in.accept("as")) {
+      throw unsupportedObject("ALTER SEQUENCE ...");
+    }
+    TypeName type = new TypeParser(in).type();
+    if (!in.atStatementEnd()) {
+      throw unsupportedObject("ALTER SEQUENCE ...");
+    }
+    return new Ddl.RetypeSequence(name, ifExists, type);
   }
 
   private Ddl createSchema() {

@@ -13,7 +13,7 @@ public sealed interface Ddl extends Statement {
       case CreateTable _ -> "CREATE TABLE";
       case CreateSchema _ -> "CREATE SCHEMA";
       case DropSchema _ -> "DROP SCHEMA";
-      case RetypeSequence _ -> "ALTER SEQUENCE";
+      case RetypeSequence _, RenameSequence _ -> "ALTER SEQUENCE";
       case DropTable _ -> "DROP TABLE";
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
@@ -43,6 +43,9 @@ public sealed interface Ddl extends Statement {
 
   /** ALTER SEQUENCE ... AS, which follows the widening of a serial or identity column. */
   record RetypeSequence(RelationName name, boolean ifExists, TypeName type) implements Ddl {}
+
+  /** ALTER SEQUENCE ... RENAME TO, which follows the renaming of its table or column. */
+  record RenameSequence(RelationName name, boolean ifExists, String newName) implements Ddl {}
 
   /** DROP TABLE. */
   record DropTable(List<RelationName> names, boolean ifExists) implements Ddl {}
