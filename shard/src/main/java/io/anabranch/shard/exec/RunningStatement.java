@@ -110,7 +110,8 @@ final class RunningStatement implements ShardTransaction.Running {
       return;
     }
     Database database = term.database(statement.database());
-    if (database.schema().version() != statement.schemaVersion()) {
+    if (database.schema().version() != statement.schemaVersion()
+ && !transactions.crossedSwaps().mayGoOn(statement, transaction)) {
       TableId loaded = origin.loads();
       if (loaded == null) {
         stop(new Reply.Stale(database.schema()));
@@ -140,6 +141,7 @@ final class RunningStatement implements ShardTransaction.Running {
               statement.database(), compiled.rules().table(), origin.firstVersion());
     }
     transaction.use(table);
+    transaction.runsOn(statement.schemaVersion());
     Store store = term.shard().store();
     var access =
         new TableAccess(transactions, transaction, transaction.step(), compiled.rules(), term);
@@ -167,6 +169,10 @@ final class RunningStatement implements ShardTransaction.Running {
   }
 
   private void findInPast(Compiler.OnTable compiled, ReadAt at) {
+    if (reads.past().database(statement.database(), at.stamp()).schema().version() > statement.schemaVersion()) {
+      stop(new Reply.Stale(term.database(statement.database()).schema()));
+      return;
+    }
     Operation.Source source = compiled.plan().source();
     CompletableFuture<Void> concluded = reads.past().obstacle(statement, source, at);
     if (concluded == null) {

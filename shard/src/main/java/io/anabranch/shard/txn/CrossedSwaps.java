@@ -1,5 +1,8 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.base.Wire;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.TableChange;
@@ -29,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A row that was written before the swap is translated: see {@link Retranslation}.
  *   <li>A row that was given in the old schema and arrives after the swap, as those of a COPY do,
  *       is translated in the same way.
- *   <li>A statement that the swap interrupts is undone, and its gateway plans it again.
+ *   <li>A statement that the swap interrupts is undone, and its gateway plans it again. One on a
+ *       table that the swap leaves alone goes on, or frequent merges would keep it from ever ending.
  *   <li>A later statement may hold values that its transaction got before the swap. Those cannot be
  *       translated, so it may write only tables in which they still mean the same.
  * </ul>
@@ -40,12 +44,17 @@ public final class CrossedSwaps {
   /** The swaps that altered tables between two versions of a database, by the version they left. */
   private static final class Recent {
     final NavigableMap<Long, Translation> swaps = new TreeMap<>();
+    final Map<TableId, Long> changedAt = new HashMap<>();
     long since;
     long through;
+
+    /** Any table may have changed up to this version. */
+    long allChangedAt;
 
     Recent(long version) {
       since = version;
       through = version;
+      allChangedAt = version;
     }
   }
 
@@ -70,10 +79,34 @@ public final class CrossedSwaps {
   }
 
   /**
+   * Returns whether a statement that was planned on an earlier schema may run as it is. It must be
+   * part of work that was under way at the swap, so that new work always learns of the new schema.
+   */
+  public boolean mayGoOn(Statement statement, @Nullable ShardTransaction transaction) {
+    boolean underWay =
+        statement.arguments().begun() != null
+            || (transaction != null && transaction.ranOn(statement.schemaVersion()));
+    if (!underWay) {
+      return false;
+    }
+    TableId table = Wire.decode(Plan.Definition.class, statement.plan()).operation().table();
+    return table != null && isUnchanged(statement.database(), table, statement.schemaVersion());
+  }
+
+  private boolean isUnchanged(DatabaseId database, TableId table, long sinceVersion) {
+    Recent known = catchUp(database);
+    return Math.max(known.allChangedAt, known.changedAt.getOrDefault(table, 0L)) <= sinceVersion
+        && term.database(database).schema().findTable(table).isPresent();
+  }
+
+  /**
    * Returns what turns a new row of an earlier version of the schema into the row that the table
    * would now hold, had it been stored then.
    */
   public UnaryOperator<Bytes> translatorFrom(DatabaseId database, long version, TableId table) {
+    if (isUnchanged(database, table, version)) {
+      return UnaryOperator.identity();
+    }
     Schema schema = term.database(database).schema();
     Recent known = catchUp(database);
     if (version < known.since) {
@@ -137,6 +170,16 @@ public final class CrossedSwaps {
         known.swaps.put(known.through, new Translation(last.change()));
       }
       known.through++;
+      for (TableChange table : last.change().tables()) {
+        if (table instanceof TableChange.Dropped) {
+          known.changedAt.remove(table.id());
+        } else {
+          known.changedAt.put(table.id(), known.through);
+        }
+      }
+      if (last.resets() || !last.change().types().isEmpty()) {
+        known.allChangedAt = known.through;
+      }
     }
     if (known.swaps.size() > SWAPS_KEPT) {
       known.since = known.swaps.pollFirstEntry().getKey() + 1;

@@ -55,6 +55,7 @@ public final class ShardTransaction {
   private final Staging staging = new Staging();
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
+  private long lastSchemaVersion = -1;
   private final Set<TableId> tables = new LinkedHashSet<>();
   private final List<Translation> missedSwaps = new ArrayList<>(0);
   private final CompletableFuture<Void> rowsFinal = new CompletableFuture<>();
@@ -226,6 +227,15 @@ public final class ShardTransaction {
 
   public void statementFinished() {
     statement = null;
+  }
+
+  public void runsOn(long schemaVersion) {
+    lastSchemaVersion = schemaVersion;
+  }
+
+  /** Returns whether its last statement here was planned on this version of the schema. */
+  boolean ranOn(long schemaVersion) {
+    return lastSchemaVersion == schemaVersion;
   }
 
   /** Notes that a statement has run on a table. */

@@ -454,12 +454,16 @@ public final class Transactions {
   }
 
   private void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
+    SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
+    boolean resets = swap != null && swap.resets();
+    if (!resets && transaction.tables().stream().noneMatch(translation::affects)) {
+      return;
+    }
     ShardTransaction.Running statement = transaction.statement();
     if (statement != null && statement.schemaVersion() < schema.version()) {
       statement.stop(new Reply.Stale(schema));
     }
-    SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
-    if (swap != null && swap.resets() && transaction.holdsLocks()) {
+    if (resets && transaction.holdsLocks()) {
       doom(transaction, overtakenByReset());
     } else if (transaction.translating() != null) {
       doom(

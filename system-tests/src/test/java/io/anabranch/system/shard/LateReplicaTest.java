@@ -1,5 +1,6 @@
 package io.anabranch.system.shard;
 
+import io.anabranch.protocol.SwitchRequests.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -30,6 +31,7 @@ class LateReplicaTest extends ShardsTest {
 
   private final Map<NodeId, CompletableFuture<Void>> holds = new ConcurrentHashMap<>();
   private final Set<NodeId> losingAWrite = ConcurrentHashMap.newKeySet();
+  private final Set<NodeId> held = ConcurrentHashMap.newKeySet();
   private NodeId leader;
   private List<NodeId> followers;
 
@@ -87,6 +89,32 @@ class LateReplicaTest extends ShardsTest {
   }
 
   @Test
+  void aReplicaThatIsLateForOneSwitchDoesNotCountForAnother() {
+    shards.alter("CREATE TABLE u (k bigint, id bigint, v integer, PRIMARY KEY (k, id))");
+    shards.table("u").insert(SHARD, 1, 10).count(session);
+    hold(followers.getFirst());
+    long first = shards.beginBeside(WIDEN);
+    shards.awaitReady();
+    shards.until(() -> held.contains(followers.getFirst()));
+    CompletableFuture<Void> lateForFirst = holds.remove(followers.getFirst());
+    hold(followers.getLast());
+    long second = shards.beginBeside(WIDEN.replace(" t ", " u "), first);
+    shards.awaitReady();
+
+    shards.turnTo(first);
+    shards.swap(1);
+    shards.turnTo(second);
+    // The second swap would stall the only follower that can still serve.
+    assertThat(shards.arm(2).get(SHARD)).isIn(Phase.BUILDING, Phase.VERIFYING);
+    shards.decide(2, Outcome.ABORT);
+
+    lateForFirst.complete(null);
+    shards.awaitReady();
+    shards.swap(3);
+    assertThat(shards.table("u").scan(SHARD).rows(session)).containsExactly("1|11");
+  }
+
+  @Test
   void aLateReplicaThatBuiltOtherRowsIsFetchedAnew() {
     NodeId late = followers.getFirst();
     hold(late);
@@ -123,6 +151,7 @@ class LateReplicaTest extends ShardsTest {
         (_, method, arguments) -> {
           CompletableFuture<Void> hold = holds.get(node);
           if (hold != null && method.getName().equals("spawn") && arguments[0].equals("build")) {
+            held.add(node);
             return hold.thenCompose(_ -> shards.spawn((Supplier<?>) arguments[1]));
           }
           return invoke(method, shards.scheduler, arguments);

@@ -1,5 +1,6 @@
 package io.anabranch.system.shard;
 
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -224,15 +225,37 @@ final class Shards implements AutoCloseable {
 
   /** Begins a switch, and waits until every shard is ready. */
   void build(String ddl) {
+    begin(ddl, null);
+    awaitReady();
+  }
+
+  /** Begins a switch beside some that are pending, and returns its id. */
+  long beginBeside(String ddl, Long... earlier) {
+    begin(ddl, new SwitchPlan.Overlap(switchIds.get() + 1, Set.of(earlier)));
+    return switchId;
+  }
+
+  private void begin(String ddl, SwitchPlan.Overlap overlap) {
     Schema schema = schema();
     SchemaChange change =
         SchemaEditor.apply(schema, ddl, new EditContext(ids::incrementAndGet, Instant.EPOCH, 1))
             .change();
     switchId = switchIds.incrementAndGet();
-    all(
-        new SwitchRequests.Begin(
-            DATABASE, switchId, new SwitchPlan(schema.version(), change, null)));
+    var plan = new SwitchPlan(schema.version(), change, null);
+    all(new SwitchRequests.Begin(DATABASE, switchId, overlap == null ? plan : plan.with(overlap)));
+  }
+
+  /** Makes the later steps those of another pending switch. */
+  void turnTo(long id) {
+    switchId = id;
+  }
+
+  void awaitReady() {
     until(() -> phases().stream().allMatch(phase -> phase == Phase.READY));
+  }
+
+  void pause(boolean paused) {
+    all(new SwitchRequests.Pause(DATABASE, switchId, paused));
   }
 
   void swap(long attempt) {
