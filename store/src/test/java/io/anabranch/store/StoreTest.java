@@ -1,5 +1,7 @@
 package io.anabranch.store;
 
+import java.util.LinkedHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -463,6 +465,49 @@ class StoreTest {
     replica.crash();
     replica.reshape(ALL);
     checkAll(replica);
+  }
+
+  @Test
+  void aPausedBuildDoesNoMoreAndGoesOnFromItsFinishedRanges() {
+    load(3000);
+    var ranges = new AtomicInteger();
+    var starts = new AtomicInteger();
+    Failpoints.listen(point -> {
+      if (point.equals("build.started")) {
+        starts.incrementAndGet();
+      } else if (point.equals("build.range-done") && ranges.incrementAndGet() == 1) {
+        pause(Set.of(SHADOW, INDEX));
+      }
+    });
+    replica.reshape(ALL);
+    Replica.until(() -> ranges.get() > 0);
+    BuildProgress atPause = replica.ask(_ -> {
+      replica.store.pauseBuilds(Set.of(SHADOW, INDEX));
+      return replica.store.progress(SHADOW);
+    });
+
+    // Another build ends meanwhile, and a row changes that the paused one has yet to follow.
+    TreeId other = new TreeId(4);
+    Map<TreeId, TreeDef> more = new LinkedHashMap<>();
+    List.of(ROOT, SHADOW, INDEX).forEach(tree -> more.put(tree, ALL.get(tree)));
+    more.put(other, Tables.index(ROOT, null, null, true, Tables.C, Tables.B));
+    replica.reshape(more);
+    replica.await(Set.of(other));
+    Map.Entry<Bytes, Bytes> gone = rows.pollFirstEntry();
+    replica.apply(batch -> batch.write(ROOT, gone.getKey(), gone.getValue(), null));
+
+    assertThat(atPause.rowsDone()).isPositive();
+    assertThat(replica.<BuildProgress>ask(s -> s.progress(SHADOW))).isEqualTo(atPause);
+    pause(Set.of());
+    checkAll(replica);
+    assertThat(starts).hasValue(3);
+  }
+
+  private void pause(Set<TreeId> trees) {
+    replica.ask(s -> {
+      s.pauseBuilds(trees);
+      return true;
+    });
   }
 
   private void openWithFreeDisk(AtomicLong free) {

@@ -101,6 +101,20 @@ public final class Control {
 
   /** Returns false, with the merge cancelled, if production holds a misfit. */
   boolean merge(String branch) {
+    apply(branch, false);
+    MergeStatus merge = api.awaitMerge(branch, _ -> {});
+    note("merge", merge.state() + " " + merge.problem());
+    assertThat(merge.state())
+        .as(this::story)
+        .isIn(MergeStatus.State.MERGED, MergeStatus.State.BLOCKED);
+    if (merge.state() == MergeStatus.State.BLOCKED) {
+      cancelMerge(branch);
+    }
+    return merge.state() == MergeStatus.State.MERGED;
+  }
+
+  /** Starts a merge, and does not wait for it. */
+  void apply(String branch, boolean postponeSwap) {
     run(
         "merge",
         branch,
@@ -108,23 +122,37 @@ public final class Control {
           // Random edits and writes include backfills and repeated rewrites.
           api.requestMerge(branch, new Messages.RequestMerge(true, true));
           api.approveMerge(branch, null);
-          api.applyMerge(branch, false);
+          assertThat(api.applyMerge(branch, postponeSwap).waitingFor()).as(this::story).isEmpty();
         });
-    MergeStatus merge = api.awaitMerge(branch, _ -> {});
-    note("merge", merge.state() + " " + merge.problem());
-    assertThat(merge.state())
-        .as(this::story)
-        .isIn(MergeStatus.State.MERGED, MergeStatus.State.BLOCKED);
-    if (merge.state() == MergeStatus.State.BLOCKED) {
-      run(
-          "cancel",
-          branch,
-          () -> {
-            api.cancelMerge(branch);
-            api.awaitMerge(branch, _ -> {});
-          });
+  }
+
+  void pauseMerge(String branch) {
+    run("pause merge", branch, () -> api.pauseMerge(branch));
+  }
+
+  void resumeMerge(String branch) {
+    run("resume merge", branch, () -> api.resumeMerge(branch));
+  }
+
+  /** Lets postponed merges race to their swaps, and waits for all. */
+  void swapMerges(List<String> branches) {
+    branches.forEach(branch -> run("swap", branch, () -> api.swapMerge(branch)));
+    for (String branch : branches) {
+      MergeStatus merge = api.awaitMerge(branch, _ -> {});
+      assertThat(merge.state())
+          .as(() -> story() + merge.problem())
+          .isEqualTo(MergeStatus.State.MERGED);
     }
-    return merge.state() == MergeStatus.State.MERGED;
+  }
+
+  void cancelMerge(String branch) {
+    run(
+        "cancel",
+        branch,
+        () -> {
+          api.cancelMerge(branch);
+          api.awaitMerge(branch, _ -> {});
+        });
   }
 
   /** Returns the rows that block the revert, or none once it is done. */

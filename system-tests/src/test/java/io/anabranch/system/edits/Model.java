@@ -1,5 +1,9 @@
 package io.anabranch.system.edits;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.model.change.Footprint;
+import java.util.function.Function;
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.Diff;
@@ -27,6 +31,10 @@ final class Model implements AutoCloseable {
 
   private record Step(String sql, boolean isEdit) {}
 
+  /** A merge that is applied with its swap postponed. */
+  private record Postponed(List<String> edits, Footprint footprint) {}
+
+  private final Map<String, Postponed> postponed = new LinkedHashMap<>();
   private final TestCluster cluster;
   private final Oracle oracle;
   private final Session production;
@@ -68,13 +76,87 @@ final class Model implements AutoCloseable {
   boolean write(String sql) {
     productionLog.add(sql);
     if (!oracle.replay(script(productionLog.size(), true))
-        || !oracle.replay(script(productionLog.size(), false))) {
+        || !oracle.replay(script(productionLog.size(), false))
+        || !fitsPostponed()) {
       productionLog.removeLast();
       return false;
     }
     control.note("production", sql);
     production.execute(sql);
     return true;
+  }
+
+  private boolean fitsPostponed() {
+    return postponed.isEmpty()
+        || oracle.replay(
+            Stream.concat(
+                    productionLog.stream(),
+                    postponed.values().stream().flatMap(merge -> merge.edits().stream()))
+                .toList());
+  }
+
+  List<String> postponedMerges() {
+    return List.copyOf(postponed.keySet());
+  }
+
+  Control control() {
+    return control;
+  }
+
+  /** Starts a merge of those of some edits that fit, and that touch nothing that another holds. */
+  void postpone(String name, int tries, Function<Schema, String> edits) throws SQLException {
+    TrackedSchema schema = productionSchema.fork();
+    List<String> made = new ArrayList<>();
+    assertThat(oracle.replay(productionLog)).isTrue();
+    for (int i = 0; i < tries; i++) {
+      String sql = edits.apply(schema.schema());
+      if (!schema.departsFromPostgres(sql)
+          && isFree(schema, sql)
+          && oracle.attempt(sql).equals(Session.SUCCESS)) {
+        schema.apply(sql);
+        made.add(control.note(name, sql));
+      }
+    }
+    if (!schema.change().isEmpty()) {
+      control.create(name);
+      cluster.execute(name, made.toArray(String[]::new));
+      control.apply(name, true);
+      postponed.put(name, new Postponed(made, Footprint.of(schema.change())));
+      assertThat(fitsPostponed()).as(control::story).isTrue();
+    }
+  }
+
+  private boolean isFree(TrackedSchema schema, String sql) {
+    try {
+      Footprint wanted = Footprint.of(schema.plan(sql));
+      return postponed.values().stream().noneMatch(merge -> merge.footprint().overlaps(wanted));
+    } catch (SqlException invalid) {
+      return false;
+    }
+  }
+
+  /** Swaps postponed merges in any order, and checks production and their branches. */
+  void swap(List<String> names) {
+    control.swapMerges(names);
+    for (String name : names) {
+      List<String> edits = postponed.remove(name).edits();
+      edits.forEach(productionSchema::apply);
+      productionLog.addAll(edits);
+    }
+    checkProduction();
+    for (String name : names) {
+      assertThat(control.rebase(name) && control.catchUp(name)).as(control::story).isTrue();
+      assertThat(control.schema(name)).isEqualTo(control.schema(TestCluster.PRODUCTION));
+      control.verify(name);
+      control.drop(name);
+    }
+  }
+
+  void cancel(String name) {
+    control.cancelMerge(name);
+    postponed.remove(name);
+    control.drop(name);
+    checkProduction();
   }
 
   void createBranch() throws SQLException {
