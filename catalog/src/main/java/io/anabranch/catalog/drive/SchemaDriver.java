@@ -232,17 +232,15 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private Edited edit(Task.RunDdl ddl) {
     List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
     long seed = leader.scheduler().random().nextLong();
-    return term.decide(draft -> {
-      Schema schema = draft.state().schema(database);
-      var editor = new SchemaEditor(schema, new EditContext(draft::nextNumber, draft.now(), seed));
-      var notices = new ArrayList<SqlNotice>();
-      for (int i = 0; i < parsed.size(); i++) {
-        for (Parsed statement : parsed.get(i)) {
-          notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i)));
-        }
+    Schema schema = term.state().schema(database);
+    var editor = new SchemaEditor(schema, new EditContext(term::reserveNumber, term.now(), seed));
+    var notices = new ArrayList<SqlNotice>();
+    for (int i = 0; i < parsed.size(); i++) {
+      for (Parsed statement : parsed.get(i)) {
+        notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i)));
       }
-      return new Edited(schema.version(), editor.change(), notices);
-    });
+    }
+    return new Edited(schema.version(), editor.change(), notices);
   }
 
   private static Ddl asDdl(Parsed parsed) {

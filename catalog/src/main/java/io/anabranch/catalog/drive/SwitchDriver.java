@@ -98,6 +98,9 @@ final class SwitchDriver {
   /** The version of production's schema at which every shard last said that it was ready. */
   private long readyAtVersion;
 
+  /** Whether the switch is planned in this run, so that no shard need be asked if it knows it. */
+  private boolean unsent;
+
   SwitchDriver(Leader leader, CutGuard cuts, Task task) {
     this.leader = leader;
     this.term = leader.term();
@@ -105,6 +108,7 @@ final class SwitchDriver {
     this.task = task;
     this.database = task.database();
     this.shards = leader.shardsOf(database);
+    this.unsent = term.state().findSwitch(task).isEmpty();
   }
 
   /** Runs the switch to its end, and ends the task. */
@@ -149,7 +153,8 @@ final class SwitchDriver {
       leader.checkCancelled(task);
       readyAtVersion = term.state().production().current().version();
       boolean pause = owner.wantsPause(term.state());
-      List<Progress> reports = watch(pause ? 0 : Shards.POLL_MILLIS);
+      List<Progress> reports = unsent ? begin(change) : watch(pause ? 0 : Shards.POLL_MILLIS);
+      unsent = false;
       if (any(reports, Phase.UNKNOWN)) {
         reports = begin(change);
       }

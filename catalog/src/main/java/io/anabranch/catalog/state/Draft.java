@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import java.util.function.LongSupplier;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import java.time.Instant;
@@ -11,9 +12,11 @@ import java.util.Locale;
 public final class Draft {
   private final Replay replay;
   private final Instant now;
+  private final LongSupplier numbers;
   private final List<Edit> edits = new ArrayList<>();
 
-  Draft(CatalogState state, Instant now) {
+  Draft(CatalogState state, Instant now, LongSupplier numbers) {
+    this.numbers = numbers;
     this.replay = new Replay(state);
     this.now = now;
   }
@@ -28,7 +31,7 @@ public final class Draft {
 
   /** Returns a number above all that were given before. */
   public long nextNumber() {
-    long number = state().lastNumber() + 1;
+    long number = numbers.getAsLong();
     if (!edits.isEmpty() && edits.getLast() instanceof Edit.Count) {
       edits.removeLast();
     }

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.net.CallException;
@@ -22,6 +23,7 @@ public final class Term {
   private final RaftGroup<Done> raft;
   private final Scheduler scheduler;
   private final Turnstile updates;
+  private final AtomicLong lastNumber;
   private volatile Version version;
   private volatile boolean active = true;
 
@@ -36,6 +38,7 @@ public final class Term {
     this.raft = raft;
     this.scheduler = scheduler;
     this.updates = new Turnstile(scheduler);
+    this.lastNumber = new AtomicLong(state.lastNumber());
     this.version = new Version(state);
   }
 
@@ -51,6 +54,14 @@ public final class Term {
     return version.state();
   }
 
+  /**
+   * Returns a new number without logging it. It may be stored or shown only in or after an update that
+   * takes a {@linkplain Draft#nextNumber number} of its own, which is higher and is logged.
+   */
+  public long reserveNumber() {
+    return lastNumber.incrementAndGet();
+  }
+
   /** Proves that no later leader exists. */
   public void confirm() {
     await(raft.readBarrier(number));
@@ -62,7 +73,7 @@ public final class Term {
    */
   public <T> T decide(Function<Draft, T> decision) {
     return updates.hold(() -> {
-      var draft = new Draft(state(), now());
+      var draft = new Draft(state(), now(), this::reserveNumber);
       T result = decision.apply(draft);
       if (!draft.edits().isEmpty()) {
         await(raft.propose(number, Wire.encode(Edit.Batch.class, new Edit.Batch(draft.edits()))));

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.model.change.TableChange;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.KeyRange;
@@ -83,7 +84,11 @@ final class Readiness {
       return Trees.failure(store, trees).isPresent() ? Phase.FAILED : Phase.BUILDING;
     }
     Shadows shadows = shadows(key, trees);
-    if (shadows.quorum == null) {
+    if (shadows.quorum == null && startsEmpty(plan(key), trees)) {
+      Failpoints.reach("switch.built");
+      shadows.quorum = CompletableFuture.completedFuture(null);
+      ready(shadows);
+    } else if (shadows.quorum == null) {
       verify(shadows);
     }
     return shadows.phase;
@@ -199,6 +204,23 @@ final class Readiness {
     return shadows;
   }
 
+  /**
+   * Returns whether the trees are only those of new or empty tables. Each replica has such trees as
+   * soon as it applies the switch's first entry, so none can be late, and none has built anything
+   * to compare.
+   */
+  private boolean startsEmpty(SwitchPlan plan, Set<TreeId> trees) {
+    return plan.anchor() == null
+        && plan.change().tables().stream()
+            .allMatch(table -> table instanceof TableChange.Created || plan.requiresEmpty(table.id()))
+        && trees.stream().allMatch(tree -> term.shard().store().progress(tree).rowsTotal() == 0);
+  }
+
+  private static void ready(Shadows shadows) {
+    shadows.phase = Phase.READY;
+    Failpoints.reach("switch.ready");
+  }
+
   private void verify(Shadows shadows) {
     Failpoints.reach("switch.built");
     CompletableFuture<Void> built = survey.awaitTrees(shadows.trees, quorum());
@@ -212,10 +234,7 @@ final class Readiness {
         .thenCompose(_ -> survey.compare(shadows.trees, quorum()))
         .thenAccept(agreement -> {
           switch (agreement) {
-            case AGREED -> {
-              shadows.phase = Phase.READY;
-              Failpoints.reach("switch.ready");
-            }
+            case AGREED -> ready(shadows);
             case DISAGREED -> shadows.phase = Phase.FAILED;
             case TIED -> term.schedule(TIE_PAUSE, again);
             case TOO_FEW -> term.later(again);
