@@ -22,7 +22,7 @@ function summary(merge) {
   return figures({
     "Requested by": merge.requested_by,
     "Approved by": merge.approved_by ?? "–",
-    Rebuilds: estimate.rebuilt_tables.map((rebuild) => rebuild.table).join(", ") || "nothing",
+    Copies: estimate.rebuilt_tables.map((rebuild) => rebuild.table).join(", ") || "nothing",
     Scans: estimate.scanned_tables?.join(", ") ?? "nothing",
     "Rows copied": `${count(merge.rows_copied)} of ${count(merge.rows_total)}`,
     "Disk needed": bytes(estimate.disk_bytes),

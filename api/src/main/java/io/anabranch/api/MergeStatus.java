@@ -99,16 +99,30 @@ public record MergeStatus(
   /**
    * What the merge will cost. Disk counts one replica of every shard.
    *
-   * @param scannedTables those that are not rebuilt, but read whole to check a new constraint; null
-   *     if there are none
+   * @param rebuiltTables those whose rows are copied
+   * @param rows of the tables that are copied or scanned
+   * @param scannedTables those whose rows stay, and are read to check a constraint or to build an
+   *     index; null if there are none
+   * @param work the most that it does to any table; null if an older version planned the merge
    */
   public record Estimate(
       List<Rebuild> rebuiltTables,
       long rows,
       long diskBytes,
       double expectedSeconds,
-      @Nullable List<String> scannedTables) {}
+      @Nullable List<String> scannedTables,
+      @Nullable Work work) {}
 
-  /** A table whose rows or indexes must be built again. */
+  /** What a merge does to the rows that production holds. */
+  public enum Work {
+    @WireTag(0x3e91a1)
+    NONE,
+    @WireTag(0x3e91a2)
+    SCAN,
+    @WireTag(0x3e91a3)
+    COPY
+  }
+
+  /** A table whose rows are written anew. */
   public record Rebuild(String table, long rows, long diskBytes) {}
 }

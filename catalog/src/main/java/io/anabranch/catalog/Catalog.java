@@ -1,5 +1,8 @@
 package io.anabranch.catalog;
 
+import io.anabranch.catalog.service.Member;
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -50,6 +53,7 @@ public final class Catalog implements AutoCloseable {
   private final Transport transport;
   private final Scheduler scheduler;
   private final Topology topology;
+  private final Map<NodeId, String> machines;
   private final Shards production;
   private final Shards branches;
   private final ApiService api;
@@ -70,6 +74,7 @@ public final class Catalog implements AutoCloseable {
     this.transport = transport;
     this.scheduler = scheduler;
     topology = settings.topology();
+    this.machines = settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
     production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
     branches = new Shards(new Router(transport, scheduler, topology.branch()), scheduler);
     api =
@@ -173,7 +178,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   private void lead(Term term) {
-    var leader = new Leader(term, scheduler, topology, production, branches, new ProgressBoard());
+    var leader = new Leader(term, scheduler, topology, machines, production, branches, new ProgressBoard());
     ApiService.Leading leading = api.lead(leader);
     office = new Office(term, leading, new DdlService(leader));
     during(term, "catalog-dispatcher", new Dispatcher(leader)::run);

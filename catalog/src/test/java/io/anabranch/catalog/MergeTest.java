@@ -1,5 +1,7 @@
 package io.anabranch.catalog;
 
+import io.anabranch.api.MergeStatus.Work;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.Json;
@@ -136,6 +138,43 @@ class MergeTest extends CatalogFixture {
     assertThat(catalog.merge("b", false).problem().message()).contains("of disk");
     assertProblem(Kind.REFUSED, "of disk", () -> admin.requestMerge("b"));
     assertThat(catalog.production.hasShadows()).isFalse();
+  }
+
+  @Test
+  void aRequestSaysWhetherItCopiesScansOrDoesNeither() {
+    catalog.production.rowsPerTable = 10_000_000;
+    MergeStatus.Estimate neither = estimateOf("neither", "ALTER TABLE t ADD a int DEFAULT 7, DROP v");
+    MergeStatus.Estimate check = estimateOf("check", "ALTER TABLE t ALTER v SET NOT NULL");
+    MergeStatus.Estimate index = estimateOf("index", "CREATE INDEX ON t (v)");
+    MergeStatus.Estimate copy =
+        estimateOf("copy", "ALTER TABLE t ALTER v TYPE int USING length(v); CREATE INDEX ON t (v)");
+
+    List<MergeStatus.Estimate> all = List.of(neither, check, index, copy);
+    assertThat(all)
+        .extracting(MergeStatus.Estimate::work)
+        .containsExactly(Work.NONE, Work.SCAN, Work.SCAN, Work.COPY);
+    assertThat(all).extracting(MergeStatus.Estimate::expectedSeconds).isSorted().doesNotHaveDuplicates();
+    assertThat(all)
+        .extracting(estimate -> estimate.diskBytes() > 0)
+        .containsExactly(false, false, true, true);
+    assertThat(neither.rows()).isZero();
+    assertThat(index.scannedTables()).containsExactly("t");
+  }
+
+  @Test
+  void anEstimateLearnsFromTheLastBuilds() {
+    catalog.production.rowsPerTable = 10_000_000_000L;
+    double first = estimateOf("first", "CREATE INDEX ON t (v)").expectedSeconds();
+    catalog.merge("first", false);
+
+    // The fake shards build at once, where the forecast was hours.
+    assertThat(estimateOf("second", "CREATE INDEX ON t (v, id)").expectedSeconds())
+        .isLessThan(first / 10);
+  }
+
+  private MergeStatus.Estimate estimateOf(String branch, String edit) {
+    catalog.approved(branch, edit);
+    return admin.mergeStatus(branch).estimate();
   }
 
   @Test

@@ -99,30 +99,24 @@ final class Reports {
 
   static String mergeRequest(MergeStatus merge) {
     var estimate = merge.estimate();
-    String cost =
+    String copies =
         estimate.rebuiltTables().isEmpty()
-            ? "No table needs to be rebuilt.\n"
+            ? ""
             : Words.table(
-                    "REBUILDS,ROWS,DISK",
-                    estimate.rebuiltTables(),
-                    table ->
-                        List.of(
-                            table.table(),
-                            Words.count(table.rows()),
-                            Words.bytes(table.diskBytes())))
-                + "Expected time: "
-                + Words.seconds(estimate.expectedSeconds())
-                + "\n";
+                "COPIES,ROWS,DISK",
+                estimate.rebuiltTables(),
+                table -> List.of(table.table(), Words.count(table.rows()), Words.bytes(table.diskBytes())));
     String scans =
         estimate.scannedTables() == null
             ? ""
-            : "Read whole, to check new constraints: "
+            : "Scans, to check a constraint or build an index: "
                 + Words.plain(String.join(", ", estimate.scannedTables()))
                 + "\n";
+    String cost = (copies + scans).isEmpty() ? "No table is copied or scanned.\n" : copies + scans;
     return changes(merge.changes(), merge.warnings())
         + "\n"
         + cost
-        + scans
+        + "Expected time: " + Words.seconds(estimate.expectedSeconds()) + "\n"
         + rows(merge)
         + standing(merge);
   }

@@ -10,7 +10,6 @@ import java.util.List;
  *
  * @param changes the SQL that takes production to the merged schema, in the order to run it
  * @param warnings values that will be destroyed, and indexes that duplicate others
- * @param rebuilt the tables of production whose rows must be copied or indexed
  * @param forProduction from production's present schema to the merged one; after a rebase, these
  *     are the branch's edits
  * @param forBranch from the branch's schema to the merged one, which carries the branch's own rows
@@ -20,7 +19,6 @@ public record MergeResult(
     List<Change> changes,
     List<Conflict> conflicts,
     List<String> warnings,
-    List<TableId> rebuilt,
     SchemaChange forProduction,
     SchemaChange forBranch) {
   /** One statement, and the object that it changes, such as {@code column charges.memo}. */

@@ -70,7 +70,6 @@ public final class ThreeWayMerge {
         ChangeScript.of(ours, change),
         List.of(),
         Warnings.about(ofTables),
-        rebuilt(change),
         change,
         withDefinitions(
             sides.branch().newTypes().then(effective(tables.forBranch.values())),
@@ -81,7 +80,7 @@ public final class ThreeWayMerge {
 
   private static MergeResult refused(Conflicts conflicts) {
     return new MergeResult(
-        List.of(), conflicts.all(), List.of(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
+        List.of(), conflicts.all(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
   }
 
   /** A namespace goes if either side dropped it, unless the other has put a table in it. */
@@ -199,16 +198,5 @@ public final class ThreeWayMerge {
         all.tables().stream()
             .map(table -> SchemaChange.of(RandomFills.distinct(table), all.lineageOf(table)))
             .toList());
-  }
-
-  private static List<TableId> rebuilt(SchemaChange change) {
-    return change.tables().stream()
-        .filter(table ->
-            table instanceof TableChange.Altered(Table before, Table after, RowMapping rows)
-                && (!rows.isIdentity()
-                    || after.indexes().stream()
-                        .anyMatch(index -> before.findIndex(index.id()).isEmpty())))
-        .map(TableChange::id)
-        .toList();
   }
 }

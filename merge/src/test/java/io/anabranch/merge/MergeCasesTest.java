@@ -1,5 +1,7 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.TableWork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
@@ -235,10 +237,13 @@ class MergeCasesTest {
   }
 
   @Test
-  void rebuildsOnlyTablesWhoseRowsOrIndexesChange() {
+  void copiesOnlyTablesWhoseRowsChange() {
     MergeResult result =
-        merge("", "people: RENAME mail TO x; people: ALTER years SET DEFAULT 1; items: ADD x int");
-    assertThat(result.rebuilt()).containsExactly(base.table("items").id());
+        merge("", "people: RENAME mail TO x; people: ALTER years SET DEFAULT 1; items: ADD x uuid DEFAULT gen_random_uuid()");
+    assertThat(result.forProduction().tables())
+        .filteredOn(table -> TableWork.of(table) != TableWork.NONE)
+        .extracting(TableChange::id)
+        .containsExactly(base.table("items").id());
   }
 
   @Test

@@ -56,6 +56,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
     return new Member(
         new NodeId(node.id()),
         Placement.kindOf(node),
+        SharedMachine.nameOf(node.host()),
         node.dataDir().toString(),
         sqlAddress,
         node.needsTls());

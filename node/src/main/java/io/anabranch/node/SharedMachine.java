@@ -35,14 +35,15 @@ final class SharedMachine {
     }
     List<NodeId> neighbors =
         node.cluster().nodes(Cluster.BRANCH, NodeRole.SHARD).stream()
-            .filter(other -> sameMachine(other.host(), node.config().host()))
+            .filter(other -> nameOf(other.host()).equals(nameOf(node.config().host())))
             .map(other -> new NodeId(other.id()))
             .toList();
     budget.onWrites((all, slow) ->
         neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(all, slow))));
   }
 
-  private static boolean sameMachine(String host, String other) {
-    return host.equals(other) || (NodeConfig.isLoopback(host) && NodeConfig.isLoopback(other));
+  /** Returns the same name for every address of one machine, as far as the addresses tell. */
+  static String nameOf(String host) {
+    return NodeConfig.isLoopback(host) ? "localhost" : host;
   }
 }

@@ -119,8 +119,8 @@ public final class SwitchRequests {
   /** Asks for exact row counts and disk use. */
   public record Measure(DatabaseId database) implements Request<Sizes> {}
 
-  /** One shard's tables and room. */
-  public record Sizes(List<TableSize> tables, long freeDiskBytes) {}
+  /** One shard's tables, and the room and processors of its leader's machine. */
+  public record Sizes(List<TableSize> tables, long freeDiskBytes, int processors) {}
 
   /** One table on one shard, with its indexes. */
   public record TableSize(TableId table, long rows, long diskBytes) {}

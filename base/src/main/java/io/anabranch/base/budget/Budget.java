@@ -158,6 +158,11 @@ public final class Budget {
     syncs.record(nanos, beside);
   }
 
+  /** Returns the processors of the machine. */
+  public int processors() {
+    return processors;
+  }
+
   /** Returns the processors that background work may use just now, floors aside. */
   public double processorsGranted() {
     return granted;

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.net.NodeId;
+import java.util.Map;
 import io.anabranch.base.Scheduler;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
@@ -13,6 +15,7 @@ public record Leader(
     Term term,
     Scheduler scheduler,
     Topology topology,
+    Map<NodeId, String> machines,
     Shards production,
     Shards branches,
     ProgressBoard board) {

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import org.jspecify.annotations.Nullable;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -33,6 +34,9 @@ final class MergeDriver implements SwitchDriver.Owner {
   private final Task task;
   private final long mergeId;
 
+  /** When the build began, for as long as it has run without a break. */
+  private @Nullable Long buildingSinceNanos;
+
   MergeDriver(Leader leader, CutGuard cuts, Task task, long mergeId) {
     this.leader = leader;
     this.term = leader.term();
@@ -61,6 +65,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     SchemaChange change = plan.diff().forProduction();
     long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
+    buildingSinceNanos = leader.scheduler().nanos();
     term.update(draft -> {
       leader.checkCancelled(task);
       CatalogState now = draft.state();
@@ -106,6 +111,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   /** A replica that restarts knows how far it had come only once it goes on, so this is kept. */
   @Override
   public void paused(SwitchReport report) {
+    buildingSinceNanos = null;
     term.update(draft -> {
       if (merge().isPausing()) {
         draft.put(merge().built(State.PAUSED, report, null));
@@ -132,7 +138,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
     Merge before = merge();
     SwitchDriver.Built built = build.get();
-    Merge after = next(before, built);
+    Merge after = timed(next(before, built));
     // A command that came during the look at the shards may follow a fix that the look missed.
     boolean stands =
         term.decide(draft -> {
@@ -157,6 +163,12 @@ final class MergeDriver implements SwitchDriver.Owner {
           PARKED_CHECK);
     }
     return stands && after.state() == State.SWAPPING;
+  }
+
+  private Merge timed(Merge built) {
+    Long since = buildingSinceNanos;
+    buildingSinceNanos = null;
+    return since == null ? built : built.builtIn((leader.scheduler().nanos() - since) / 1e9);
   }
 
   private static Merge next(Merge merge, SwitchDriver.Built built) {

@@ -1,5 +1,17 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.primitives.Doubles;
+import com.google.common.math.Quantiles;
+import io.anabranch.protocol.SwitchRequests.TableSize;
+import io.anabranch.protocol.SwitchRequests.Sizes;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleBiFunction;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import io.anabranch.model.change.TableWork;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
@@ -32,15 +44,16 @@ import java.util.stream.Stream;
  * Works out what a merge would do to production as it is now, and refuses one that cannot succeed.
  */
 public final class MergePlanner {
-  /**
-   * A shadow is about as large as its table; the rest is for sorting its indexes, and for the log.
-   */
-  private static final double ROOM_FACTOR = 1.5;
+  /** From the command to the branch's having production's schema, apart from the build. */
+  private static final double FIXED_SECONDS = 0.3;
 
-  /** Assumed for each shard when the branch has not rehearsed a large rebuild. */
-  private static final long ASSUMED_ROWS_PER_SECOND = 250_000;
+  /** A node runs at most about so many builder threads. */
+  private static final int MOST_PROCESSORS_OF_A_NODE = 16;
 
-  private static final double FIXED_SECONDS = 0.5;
+  /** A shorter build is mostly fixed cost, and says little about a longer one. */
+  private static final double LEAST_SECONDS_TO_LEARN_FROM = 1;
+
+  private static final int MERGES_TO_LEARN_FROM = 3;
   private static final Duration RATE_PATIENCE = Duration.ofSeconds(1);
 
   /** A clean merge, and its description. */
@@ -54,36 +67,19 @@ public final class MergePlanner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    List<SwitchRequests.Sizes> sizes =
-        diff.rebuilt().isEmpty()
+    Map<TableId, TableCost> costs = new LinkedHashMap<>();
+    for (TableChange change : diff.forProduction().tables()) {
+      if (change instanceof TableChange.Altered altered && TableWork.of(change) != TableWork.NONE) {
+        costs.put(change.id(), TableCost.of(altered));
+      }
+    }
+    List<Sizes> sizes =
+        costs.isEmpty()
             ? List.of()
             : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION));
-    requireRoom(leader, sizes, diff.rebuilt());
-
-    List<MergeStatus.Rebuild> rebuilds =
-        diff.rebuilt().stream()
-            .map(id -> {
-              List<SwitchRequests.TableSize> parts =
-                  sizes.stream()
-                      .flatMap(shard -> shard.tables().stream())
-                      .filter(size -> size.table().equals(id))
-                      .toList();
-              return new MergeStatus.Rebuild(
-                  state.production().current().table(id).name(),
-                  parts.stream().mapToLong(SwitchRequests.TableSize::rows).sum(),
-                  room(parts.stream()));
-            })
-            .toList();
-    long rows = rebuilds.stream().mapToLong(MergeStatus.Rebuild::rows).sum();
-    long rate = rows == 0 ? ASSUMED_ROWS_PER_SECOND : rowsPerSecond(leader, branch);
-    List<String> scanned = scanned(diff);
-    var estimate =
-        new MergeStatus.Estimate(
-            rebuilds,
-            rows,
-            rebuilds.stream().mapToLong(MergeStatus.Rebuild::diskBytes).sum(),
-            FIXED_SECONDS + Math.round(10.0 * rows / rate) / 10.0,
-            scanned.isEmpty() ? null : scanned);
+    requireRoom(leader, sizes, costs);
+    double forecast =
+        Math.max(modelledSeconds(leader, sizes, costs), rehearsedSeconds(leader, branch, sizes, costs));
     return new Plan(
         diff,
         new Merge.Proposal(
@@ -92,44 +88,114 @@ public final class MergePlanner {
                     diff.warnings().stream(),
                     Keeping.warnings(state, diff.forProduction()).stream())
                 .toList(),
-            estimate,
-            Rewrites.of(diff.forProduction())));
+            estimate(sizes, costs, FIXED_SECONDS + forecast * correction(state)),
+            Rewrites.of(diff.forProduction()),
+            forecast == 0 ? null : new Merge.Timing(forecast, null)));
   }
 
-  /** Goes by the slowest shard that has timed one of the branch's own builds. */
-  private static long rowsPerSecond(Leader leader, Branch branch) {
-    OptionalLong slowest =
-        leader.branches().askWhoever(new BranchRequests.Inspect(), RATE_PATIENCE).stream()
-            .flatMap(shard -> shard.branches().stream())
-            .filter(report -> report.branch().equals(branch.id()))
-            .mapToLong(report -> report.building().rowsPerSecond())
-            .filter(rate -> rate > 0)
-            .min();
-    return slowest.isEmpty() && branch.rowsPerSecond() > 0
-        ? branch.rowsPerSecond()
-        : slowest.orElse(ASSUMED_ROWS_PER_SECOND) * leader.production().count();
-  }
-
-  /** Names the tables that keep their rows, each of which must pass a new constraint. */
-  private static List<String> scanned(MergeResult diff) {
-    List<String> names = new ArrayList<>();
-    for (TableChange change : diff.forProduction().tables()) {
-      if (change instanceof TableChange.Altered altered
-          && !diff.rebuilt().contains(change.id())
-          && !rules(altered.before()).containsAll(rules(altered.after()))) {
-        names.add(altered.before().name());
+  private static MergeStatus.Estimate estimate(
+      List<Sizes> sizes, Map<TableId, TableCost> costs, double seconds) {
+    Map<TableId, List<TableSize>> parts =
+        sizes.stream()
+            .flatMap(shard -> shard.tables().stream())
+            .collect(Collectors.groupingBy(TableSize::table));
+    List<MergeStatus.Rebuild> copied = new ArrayList<>();
+    List<String> scanned = new ArrayList<>();
+    long allRows = 0;
+    long allBytes = 0;
+    for (TableCost cost : costs.values()) {
+      List<TableSize> own = parts.getOrDefault(cost.change().id(), List.of());
+      long rows = own.stream().mapToLong(TableSize::rows).sum();
+      long bytes = own.stream().mapToLong(cost::diskBytes).sum();
+      allRows += rows;
+      allBytes += bytes;
+      if (cost.work() == TableWork.COPY) {
+        copied.add(new MergeStatus.Rebuild(cost.change().before().name(), rows, bytes));
+      } else {
+        scanned.add(cost.change().before().name());
       }
     }
-    return names;
+    MergeStatus.Work withoutCopy = scanned.isEmpty() ? MergeStatus.Work.NONE : MergeStatus.Work.SCAN;
+    return new MergeStatus.Estimate(
+        copied,
+        allRows,
+        allBytes,
+        Math.round(10 * seconds) / 10.0,
+        scanned.isEmpty() ? null : scanned,
+        copied.isEmpty() ? withoutCopy : MergeStatus.Work.COPY);
   }
 
-  private static Set<Expr> rules(Table table) {
-    return Stream.concat(
-            table.checks().stream().map(Check::condition),
-            table.columns().stream()
-                .filter(Column::notNull)
-                .map(column -> new Expr.Not(new Expr.IsNull(column.reference()))))
-        .collect(Collectors.toSet());
+  /** Goes by the machine whose replicas have the most work for each of its processors. */
+  private static double modelledSeconds(
+      Leader leader, List<Sizes> sizes, Map<TableId, TableCost> costs) {
+    Map<NodeId, Double> byNode = new HashMap<>();
+    for (int shard = 0; shard < sizes.size(); shard++) {
+      double seconds = sum(sizes.get(shard), costs, TableCost::processorSeconds);
+      leader.topology().production().get(shard).forEach(node -> byNode.merge(node, seconds, Double::sum));
+    }
+    int processors = sizes.stream().mapToInt(Sizes::processors).min().orElse(1);
+    Map<String, Double> byMachine = new HashMap<>();
+    double longest = 0;
+    for (var node : byNode.entrySet()) {
+      String machine = leader.machines().getOrDefault(node.getKey(), node.getKey().name());
+      double ofMachine = byMachine.merge(machine, node.getValue(), Double::sum);
+      longest =
+          Doubles.max(longest, ofMachine / processors, node.getValue() / MOST_PROCESSORS_OF_A_NODE);
+    }
+    return longest;
+  }
+
+  /**
+   * Goes by the slowest shard that has timed the branch's own copy, if any has. Only that knows what
+   * the change's expressions cost.
+   */
+  private static double rehearsedSeconds(
+      Leader leader, Branch branch, List<Sizes> sizes, Map<TableId, TableCost> costs) {
+    double rows =
+        sizes.stream()
+            .mapToDouble(shard ->
+                sum(shard, costs, (cost, size) -> cost.work() == TableWork.COPY ? size.rows() : 0))
+            .max()
+            .orElse(0);
+    if (rows == 0) {
+      return 0;
+    }
+    return leader.branches().askWhoever(new BranchRequests.Inspect(), RATE_PATIENCE).stream()
+        .flatMap(shard -> shard.branches().stream())
+        .filter(report -> report.branch().equals(branch.id()))
+        .mapToLong(report -> report.building().rowsPerSecond())
+        .filter(rate -> rate > 0)
+        .mapToDouble(rate -> rows / rate)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Returns how many times longer than forecast production's last builds took. That stands for its
+   * machines, and for how far builds must yield to its writes.
+   */
+  private static double correction(CatalogState state) {
+    double[] ratios =
+        state.merges().sequencedValues().reversed().stream()
+            .flatMap(merge -> Stream.ofNullable(merge.proposal().timing()))
+            .filter(timing ->
+                timing.actualSeconds() != null
+                    && timing.forecastSeconds() >= LEAST_SECONDS_TO_LEARN_FROM)
+            .limit(MERGES_TO_LEARN_FROM)
+            .mapToDouble(
+                timing -> Objects.requireNonNull(timing.actualSeconds()) / timing.forecastSeconds())
+            .toArray();
+    return ratios.length == 0 ? 1 : Quantiles.median().compute(ratios);
+  }
+
+  private static double sum(
+      Sizes shard, Map<TableId, TableCost> costs, ToDoubleBiFunction<TableCost, TableSize> measure) {
+    double sum = 0;
+    for (TableSize size : shard.tables()) {
+      TableCost cost = costs.get(size.table());
+      sum += cost == null ? 0 : measure.applyAsDouble(cost, size);
+    }
+    return sum;
   }
 
   public static List<Diff.Change> changesOf(MergeResult diff) {
@@ -140,16 +206,14 @@ public final class MergePlanner {
 
   /** A leader reports its node's free space, which all the replicas on that node must share. */
   private static void requireRoom(
-      Leader leader, List<SwitchRequests.Sizes> sizes, List<TableId> rebuilt) {
+      Leader leader, List<Sizes> sizes, Map<TableId, TableCost> costs) {
     for (int shard = 0; shard < sizes.size(); shard++) {
       NodeId node = leader.production().leader(shard);
       long needed =
-          room(
-              IntStream.range(0, sizes.size())
-                  .filter(other -> leader.topology().production().get(other).contains(node))
-                  .boxed()
-                  .flatMap(other -> sizes.get(other).tables().stream())
-                  .filter(size -> rebuilt.contains(size.table())));
+          IntStream.range(0, sizes.size())
+              .filter(other -> leader.topology().production().get(other).contains(node))
+              .mapToLong(other -> (long) sum(sizes.get(other), costs, TableCost::diskBytes))
+              .sum();
       long free = sizes.get(shard).freeDiskBytes();
       if (needed > free) {
         throw new Stopped(
@@ -160,9 +224,5 @@ public final class MergePlanner {
                     .formatted(node, Math.ceilDiv(needed, 1_000_000), free / 1_000_000)));
       }
     }
-  }
-
-  private static long room(Stream<SwitchRequests.TableSize> tables) {
-    return Math.round(ROOM_FACTOR * tables.mapToLong(SwitchRequests.TableSize::diskBytes).sum());
   }
 }

@@ -29,16 +29,26 @@ public record Merge(
    * What the merge does to production.
    *
    * @param rewrites null in a merge that an older version planned
+   * @param timing null unless it has rows to build from
    */
   public record Proposal(
       List<Diff.Change> changes,
       List<String> warnings,
       MergeStatus.Estimate estimate,
-      @Nullable List<Rewrite> rewrites) {
+      @Nullable List<Rewrite> rewrites,
+ @Nullable Timing timing) {
     public static final Proposal NONE =
         new Proposal(
-            List.of(), List.of(), new MergeStatus.Estimate(List.of(), 0, 0, 0, null), List.of());
+            List.of(), List.of(), new MergeStatus.Estimate(List.of(), 0, 0, 0, null, null), List.of(), null);
   }
+
+  /**
+   * How long a build takes, from which later estimates learn.
+   *
+   * @param forecastSeconds before any correction by earlier merges
+   * @param actualSeconds null unless it was built in one go
+   */
+  public record Timing(double forecastSeconds, @Nullable Double actualSeconds) {}
 
   /** Who moved the merge along. */
   public record Signatures(Act requested, @Nullable Act approved, @Nullable Act applied) {}
@@ -98,6 +108,19 @@ public record Merge(
 
   public Merge with(Review next) {
     return new Merge(id, branch, branchName, revision, proposal, signatures, standing, next);
+  }
+
+  public Merge builtIn(double seconds) {
+    Timing timing = proposal.timing();
+    return timing == null
+        ? this
+        : with(
+            new Proposal(
+                proposal.changes(),
+                proposal.warnings(),
+                proposal.estimate(),
+                proposal.rewrites(),
+                new Timing(timing.forecastSeconds(), seconds)));
   }
 
   public Merge approved(Act act) {

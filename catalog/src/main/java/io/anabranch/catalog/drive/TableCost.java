@@ -1,0 +1,58 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.model.change.InPlace;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.TableWork;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.schema.Index;
+import io.anabranch.protocol.SwitchRequests.TableSize;
+
+/**
+ * What a replica spends on one table's change. The figures are wall time on one processor, as
+ * measured in journal/merges-side-by-side.md.
+ *
+ * @param indexes how many are built
+ */
+record TableCost(TableChange.Altered change, TableWork work, long indexes) {
+  private static final double SCAN_MICROS = 0.6;
+  private static final double COPY_MICROS = 1.8;
+  private static final double REKEY_MICROS = 8;
+  private static final double INDEX_MICROS = 1.6;
+
+  /** A table whose rows take more disk than this costs as if it had more of them. */
+  private static final int BYTES_OF_A_USUAL_ROW = 100;
+
+  /** A copy is about as large as its table; the rest is for sorting its indexes, and for the log. */
+  private static final double ROOM_OF_A_COPY = 1.5;
+
+  private static final double ROOM_OF_AN_INDEX = 0.3;
+
+  static TableCost of(TableChange.Altered change) {
+    // This also says which indexes a copy keeps, since that depends only on their own columns.
+    var overOldRows = new InPlace(change.before(), change.after(), change.rows());
+    boolean keepsKey = Translator.keepsKey(change.rows());
+    long built = 0;
+    for (Index index : change.after().indexes()) {
+      if (!keepsKey || overOldRows.equalIndexes(index).isEmpty()) {
+        built++;
+      }
+    }
+    return new TableCost(change, TableWork.of(change), built);
+  }
+
+  double processorSeconds(TableSize size) {
+    double rows = Math.max(size.rows(), (double) size.diskBytes() / BYTES_OF_A_USUAL_ROW);
+    double pass =
+        switch (work) {
+          case NONE -> 0;
+          case SCAN -> SCAN_MICROS;
+          case COPY -> Translator.keepsKey(change.rows()) ? COPY_MICROS : REKEY_MICROS;
+        };
+    return rows * (pass + indexes * INDEX_MICROS) / 1e6;
+  }
+
+  long diskBytes(TableSize size) {
+    return Math.round(
+        size.diskBytes() * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes * ROOM_OF_AN_INDEX));
+  }
+}
