@@ -1,8 +1,5 @@
 package io.anabranch.catalog;
 
-import io.anabranch.catalog.service.Member;
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -14,6 +11,7 @@ import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.ApiService;
 import io.anabranch.catalog.service.DdlService;
+import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Nodes;
 import io.anabranch.catalog.state.CatalogReplica;
 import io.anabranch.catalog.state.Term;
@@ -35,8 +33,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +74,8 @@ public final class Catalog implements AutoCloseable {
     this.transport = transport;
     this.scheduler = scheduler;
     topology = settings.topology();
-    this.machines = settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
+    this.machines =
+        settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
     production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
     branches = new Shards(new Router(transport, scheduler, topology.branch()), scheduler);
     api =
@@ -178,7 +179,8 @@ public final class Catalog implements AutoCloseable {
   }
 
   private void lead(Term term) {
-    var leader = new Leader(term, scheduler, topology, machines, production, branches, new ProgressBoard());
+    var leader =
+        new Leader(term, scheduler, topology, machines, production, branches, new ProgressBoard());
     ApiService.Leading leading = api.lead(leader);
     office = new Office(term, leading, new DdlService(leader));
     during(term, "catalog-dispatcher", new Dispatcher(leader)::run);

@@ -150,7 +150,8 @@ final class FakeShards {
                           new SwitchRequests.TableSize(
                               table.id(), rowsPerTable, 100 * rowsPerTable))
                       .toList(),
-                  freeDiskBytes, 2));
+                  freeDiskBytes,
+                  2));
       serve(SwitchRequests.Watch.class, watch -> progress(change(watch.switchId())));
       serve(
           SwitchRequests.Begin.class,

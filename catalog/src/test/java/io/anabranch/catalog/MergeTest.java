@@ -1,15 +1,15 @@
 package io.anabranch.catalog;
 
-import io.anabranch.api.MergeStatus.Work;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.Json;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.MergeStatus.Work;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.base.SqlState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The life of a merge: approval, the queue, misfits, postponing and cancelling. */
@@ -143,7 +143,8 @@ class MergeTest extends CatalogFixture {
   @Test
   void aRequestSaysWhetherItCopiesScansOrDoesNeither() {
     catalog.production.rowsPerTable = 10_000_000;
-    MergeStatus.Estimate neither = estimateOf("neither", "ALTER TABLE t ADD a int DEFAULT 7, DROP v");
+    MergeStatus.Estimate neither =
+        estimateOf("neither", "ALTER TABLE t ADD a int DEFAULT 7, DROP v");
     MergeStatus.Estimate check = estimateOf("check", "ALTER TABLE t ALTER v SET NOT NULL");
     MergeStatus.Estimate index = estimateOf("index", "CREATE INDEX ON t (v)");
     MergeStatus.Estimate copy =
@@ -153,7 +154,10 @@ class MergeTest extends CatalogFixture {
     assertThat(all)
         .extracting(MergeStatus.Estimate::work)
         .containsExactly(Work.NONE, Work.SCAN, Work.SCAN, Work.COPY);
-    assertThat(all).extracting(MergeStatus.Estimate::expectedSeconds).isSorted().doesNotHaveDuplicates();
+    assertThat(all)
+        .extracting(MergeStatus.Estimate::expectedSeconds)
+        .isSorted()
+        .doesNotHaveDuplicates();
     assertThat(all)
         .extracting(estimate -> estimate.diskBytes() > 0)
         .containsExactly(false, false, true, true);

@@ -92,8 +92,14 @@ final class TestCatalog implements AutoCloseable {
     List<Member> members =
         List.of(
             new Member(
-                productionGateway.self(), NodeKind.PRODUCTION_GATEWAY, "", "", "localhost:1", false),
-            new Member(branchGateway.self(), NodeKind.BRANCH_GATEWAY, "", "", "localhost:2", false));
+                productionGateway.self(),
+                NodeKind.PRODUCTION_GATEWAY,
+                "",
+                "",
+                "localhost:1",
+                false),
+            new Member(
+                branchGateway.self(), NodeKind.BRANCH_GATEWAY, "", "", "localhost:2", false));
     var settings =
         new CatalogSettings(
             folder.resolve(id.name()),

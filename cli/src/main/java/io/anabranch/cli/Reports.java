@@ -105,7 +105,9 @@ final class Reports {
             : Words.table(
                 "COPIES,ROWS,DISK",
                 estimate.rebuiltTables(),
-                table -> List.of(table.table(), Words.count(table.rows()), Words.bytes(table.diskBytes())));
+                table ->
+                    List.of(
+                        table.table(), Words.count(table.rows()), Words.bytes(table.diskBytes())));
     String scans =
         estimate.scannedTables() == null
             ? ""
@@ -116,7 +118,9 @@ final class Reports {
     return changes(merge.changes(), merge.warnings())
         + "\n"
         + cost
-        + "Expected time: " + Words.seconds(estimate.expectedSeconds()) + "\n"
+        + "Expected time: "
+        + Words.seconds(estimate.expectedSeconds())
+        + "\n"
         + rows(merge)
         + standing(merge);
   }

@@ -1,7 +1,6 @@
 package io.anabranch.merge;
 
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.schema.TableId;
 import java.util.List;
 
 /**

@@ -2,7 +2,6 @@ package io.anabranch.merge;
 
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;

@@ -1,10 +1,10 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.TableWork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.TableWork;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.sql.edit.EditContext;
@@ -239,7 +239,9 @@ class MergeCasesTest {
   @Test
   void copiesOnlyTablesWhoseRowsChange() {
     MergeResult result =
-        merge("", "people: RENAME mail TO x; people: ALTER years SET DEFAULT 1; items: ADD x uuid DEFAULT gen_random_uuid()");
+        merge(
+            "",
+            "people: RENAME mail TO x; people: ALTER years SET DEFAULT 1; items: ADD x uuid DEFAULT gen_random_uuid()");
     assertThat(result.forProduction().tables())
         .filteredOn(table -> TableWork.of(table) != TableWork.NONE)
         .extracting(TableChange::id)

@@ -1,7 +1,5 @@
 package io.anabranch.store;
 
-import java.util.LinkedHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -481,10 +481,11 @@ class StoreTest {
     });
     replica.reshape(ALL);
     Replica.until(() -> ranges.get() > 0);
-    BuildProgress atPause = replica.ask(_ -> {
-      replica.store.pauseBuilds(Set.of(SHADOW, INDEX));
-      return replica.store.progress(SHADOW);
-    });
+    BuildProgress atPause =
+        replica.ask(_ -> {
+          replica.store.pauseBuilds(Set.of(SHADOW, INDEX));
+          return replica.store.progress(SHADOW);
+        });
 
     // Another build ends meanwhile, and a row changes that the paused one has yet to follow.
     TreeId other = new TreeId(4);

@@ -1,14 +1,14 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.net.NodeId;
-import java.util.Map;
 import io.anabranch.base.Scheduler;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
+import java.util.Map;
 
 /** What the drivers and the API share during one term. */
 public record Leader(

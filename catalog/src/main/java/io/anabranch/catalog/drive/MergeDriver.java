@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import org.jspecify.annotations.Nullable;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -20,6 +19,7 @@ import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a merge once its tables are free. It asks nothing of the branch cluster, which may be down.

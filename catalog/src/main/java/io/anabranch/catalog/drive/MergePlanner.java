@@ -1,17 +1,7 @@
 package io.anabranch.catalog.drive;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.math.Quantiles;
-import io.anabranch.protocol.SwitchRequests.TableSize;
-import io.anabranch.protocol.SwitchRequests.Sizes;
-import java.util.Comparator;
-import java.util.Objects;
-import java.util.function.ToLongFunction;
-import java.util.function.ToDoubleBiFunction;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
-import io.anabranch.model.change.TableWork;
+import com.google.common.primitives.Doubles;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
@@ -22,20 +12,22 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.schema.Check;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.Table;
+import io.anabranch.model.change.TableWork;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.protocol.SwitchRequests.Sizes;
+import io.anabranch.protocol.SwitchRequests.TableSize;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.Set;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,7 +71,8 @@ public final class MergePlanner {
             : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION));
     requireRoom(leader, sizes, costs);
     double forecast =
-        Math.max(modelledSeconds(leader, sizes, costs), rehearsedSeconds(leader, branch, sizes, costs));
+        Math.max(
+            modelledSeconds(leader, sizes, costs), rehearsedSeconds(leader, branch, sizes, costs));
     return new Plan(
         diff,
         new Merge.Proposal(
@@ -115,7 +108,8 @@ public final class MergePlanner {
         scanned.add(cost.change().before().name());
       }
     }
-    MergeStatus.Work withoutCopy = scanned.isEmpty() ? MergeStatus.Work.NONE : MergeStatus.Work.SCAN;
+    MergeStatus.Work withoutCopy =
+        scanned.isEmpty() ? MergeStatus.Work.NONE : MergeStatus.Work.SCAN;
     return new MergeStatus.Estimate(
         copied,
         allRows,
@@ -131,7 +125,11 @@ public final class MergePlanner {
     Map<NodeId, Double> byNode = new HashMap<>();
     for (int shard = 0; shard < sizes.size(); shard++) {
       double seconds = sum(sizes.get(shard), costs, TableCost::processorSeconds);
-      leader.topology().production().get(shard).forEach(node -> byNode.merge(node, seconds, Double::sum));
+      leader
+          .topology()
+          .production()
+          .get(shard)
+          .forEach(node -> byNode.merge(node, seconds, Double::sum));
     }
     int processors = sizes.stream().mapToInt(Sizes::processors).min().orElse(1);
     Map<String, Double> byMachine = new HashMap<>();
@@ -146,8 +144,8 @@ public final class MergePlanner {
   }
 
   /**
-   * Goes by the slowest shard that has timed the branch's own copy, if any has. Only that knows what
-   * the change's expressions cost.
+   * Goes by the slowest shard that has timed the branch's own copy, if any has. Only that knows
+   * what the change's expressions cost.
    */
   private static double rehearsedSeconds(
       Leader leader, Branch branch, List<Sizes> sizes, Map<TableId, TableCost> costs) {
@@ -189,7 +187,9 @@ public final class MergePlanner {
   }
 
   private static double sum(
-      Sizes shard, Map<TableId, TableCost> costs, ToDoubleBiFunction<TableCost, TableSize> measure) {
+      Sizes shard,
+      Map<TableId, TableCost> costs,
+      ToDoubleBiFunction<TableCost, TableSize> measure) {
     double sum = 0;
     for (TableSize size : shard.tables()) {
       TableCost cost = costs.get(size.table());
@@ -205,8 +205,7 @@ public final class MergePlanner {
   }
 
   /** A leader reports its node's free space, which all the replicas on that node must share. */
-  private static void requireRoom(
-      Leader leader, List<Sizes> sizes, Map<TableId, TableCost> costs) {
+  private static void requireRoom(Leader leader, List<Sizes> sizes, Map<TableId, TableCost> costs) {
     for (int shard = 0; shard < sizes.size(); shard++) {
       NodeId node = leader.production().leader(shard);
       long needed =

@@ -22,7 +22,9 @@ record TableCost(TableChange.Altered change, TableWork work, long indexes) {
   /** A table whose rows take more disk than this costs as if it had more of them. */
   private static final int BYTES_OF_A_USUAL_ROW = 100;
 
-  /** A copy is about as large as its table; the rest is for sorting its indexes, and for the log. */
+  /**
+   * A copy is about as large as its table; the rest is for sorting its indexes, and for the log.
+   */
   private static final double ROOM_OF_A_COPY = 1.5;
 
   private static final double ROOM_OF_AN_INDEX = 0.3;
@@ -41,7 +43,7 @@ record TableCost(TableChange.Altered change, TableWork work, long indexes) {
   }
 
   double processorSeconds(TableSize size) {
-    double rows = Math.max(size.rows(), (double) size.diskBytes() / BYTES_OF_A_USUAL_ROW);
+    double rows = Math.max((double) size.rows(), (double) size.diskBytes() / BYTES_OF_A_USUAL_ROW);
     double pass =
         switch (work) {
           case NONE -> 0;

@@ -12,4 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param sqlTls whether that gateway requires TLS
  */
 public record Member(
-    NodeId id, NodeKind kind, String machine, String dataDir, @Nullable String sqlAddress, boolean sqlTls) {}
+    NodeId id,
+    NodeKind kind,
+    String machine,
+    String dataDir,
+    @Nullable String sqlAddress,
+    boolean sqlTls) {}

@@ -1,12 +1,12 @@
 package io.anabranch.catalog.state;
 
-import java.util.function.LongSupplier;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 
 /** The edits of one atomic update, and the state as they leave it. */
 public final class Draft {

@@ -36,10 +36,14 @@ public record Merge(
       List<String> warnings,
       MergeStatus.Estimate estimate,
       @Nullable List<Rewrite> rewrites,
- @Nullable Timing timing) {
+      @Nullable Timing timing) {
     public static final Proposal NONE =
         new Proposal(
-            List.of(), List.of(), new MergeStatus.Estimate(List.of(), 0, 0, 0, null, null), List.of(), null);
+            List.of(),
+            List.of(),
+            new MergeStatus.Estimate(List.of(), 0, 0, 0, null, null),
+            List.of(),
+            null);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.state;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.net.CallException;
@@ -10,6 +9,7 @@ import io.anabranch.raft.RaftGroup;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,8 +55,8 @@ public final class Term {
   }
 
   /**
-   * Returns a new number without logging it. It may be stored or shown only in or after an update that
-   * takes a {@linkplain Draft#nextNumber number} of its own, which is higher and is logged.
+   * Returns a new number without logging it. It may be stored or shown only in or after an update
+   * that takes a {@linkplain Draft#nextNumber number} of its own, which is higher and is logged.
    */
   public long reserveNumber() {
     return lastNumber.incrementAndGet();

@@ -116,8 +116,9 @@ public final class PastQueries {
     Schema present = term.database(statement.database()).schema();
     // A transaction's own writes are always in the present schema.
     if (then.version() > statement.schemaVersion()
-        || (transaction != null && present.version() > statement.schemaVersion()
- && !transactions.crossedSwaps().mayGoOn(statement, transaction))) {
+        || (transaction != null
+            && present.version() > statement.schemaVersion()
+            && !transactions.crossedSwaps().mayGoOn(statement, transaction))) {
       return CompletableFuture.completedFuture(
           new Queried(new Reply.Stale(present), at.stamp(), 0));
     }

@@ -111,7 +111,7 @@ final class RunningStatement implements ShardTransaction.Running {
     }
     Database database = term.database(statement.database());
     if (database.schema().version() != statement.schemaVersion()
- && !transactions.crossedSwaps().mayGoOn(statement, transaction)) {
+        && !transactions.crossedSwaps().mayGoOn(statement, transaction)) {
       TableId loaded = origin.loads();
       if (loaded == null) {
         stop(new Reply.Stale(database.schema()));
@@ -169,7 +169,8 @@ final class RunningStatement implements ShardTransaction.Running {
   }
 
   private void findInPast(Compiler.OnTable compiled, ReadAt at) {
-    if (reads.past().database(statement.database(), at.stamp()).schema().version() > statement.schemaVersion()) {
+    if (reads.past().database(statement.database(), at.stamp()).schema().version()
+        > statement.schemaVersion()) {
       stop(new Reply.Stale(term.database(statement.database()).schema()));
       return;
     }

@@ -178,7 +178,14 @@ public final class LeaderEndpoints {
   }
 
   private void serveSwitches(Set<NodeKind> catalog, Set<NodeKind> deciders) {
-    serve(SwitchRequests.Begin.class, catalog, (leader, request) -> leader.outcomes.settleBeforeSwitch(request.database()).thenCompose(_ -> leader.switches.begin(request)));
+    serve(
+        SwitchRequests.Begin.class,
+        catalog,
+        (leader, request) ->
+            leader
+                .outcomes
+                .settleBeforeSwitch(request.database())
+                .thenCompose(_ -> leader.switches.begin(request)));
     serve(
         SwitchRequests.Watch.class,
         catalog,
@@ -220,7 +227,8 @@ public final class LeaderEndpoints {
         .thenApply(_ ->
             new SwitchRequests.Sizes(
                 leader.term.database(request.database()).sizes(shard.store()),
-                shard.store().freeDiskBytes(), shard.scheduler().budget().processors()));
+                shard.store().freeDiskBytes(),
+                shard.scheduler().budget().processors()));
   }
 
   private void serveCuts(Set<NodeKind> catalog) {

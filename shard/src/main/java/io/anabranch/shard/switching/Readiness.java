@@ -1,8 +1,8 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.model.change.TableChange;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Table;
@@ -212,7 +212,8 @@ final class Readiness {
   private boolean startsEmpty(SwitchPlan plan, Set<TreeId> trees) {
     return plan.anchor() == null
         && plan.change().tables().stream()
-            .allMatch(table -> table instanceof TableChange.Created || plan.requiresEmpty(table.id()))
+            .allMatch(
+                table -> table instanceof TableChange.Created || plan.requiresEmpty(table.id()))
         && trees.stream().allMatch(tree -> term.shard().store().progress(tree).rowsTotal() == 0);
   }
 

@@ -1,16 +1,16 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.base.Wire;
-import io.anabranch.protocol.sql.Plan;
-import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.Wire;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.sql.Plan;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.state.Translation;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A row that was given in the old schema and arrives after the swap, as those of a COPY do,
  *       is translated in the same way.
  *   <li>A statement that the swap interrupts is undone, and its gateway plans it again. One on a
- *       table that the swap leaves alone goes on, or frequent merges would keep it from ever ending.
+ *       table that the swap leaves alone goes on, or frequent merges would keep it from ever
+ *       ending.
  *   <li>A later statement may hold values that its transaction got before the swap. Those cannot be
  *       translated, so it may write only tables in which they still mean the same.
  * </ul>

@@ -130,7 +130,8 @@ final class Cluster implements AutoCloseable {
   private void startCatalog(Machine machine, SimulatedProcess process, Transport transport) {
     var members =
         machines.stream()
-            .map(each -> new Member(each.id, each.kind, each.id.name(), each.id.name(), null, false))
+            .map(
+                each -> new Member(each.id, each.kind, each.id.name(), each.id.name(), null, false))
             .toList();
     Catalog catalog =
         Catalog.start(

@@ -1,12 +1,10 @@
 package io.anabranch.system.edits;
 
-import io.anabranch.base.SqlException;
-import io.anabranch.model.change.Footprint;
-import java.util.function.Function;
-import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.Diff;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.change.Footprint;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -15,8 +13,10 @@ import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;

@@ -11,9 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Keeps several random merges under way at once, pauses, cancels and swaps them in any order between
- * writes, and compares production with PostgreSQL after each. Other seeds: -Danabranch.firstSeed,
- * -Danabranch.lives.
+ * Keeps several random merges under way at once, pauses, cancels and swaps them in any order
+ * between writes, and compares production with PostgreSQL after each. Other seeds:
+ * -Danabranch.firstSeed, -Danabranch.lives.
  */
 class RandomOverlapsTest {
   private static final int STEPS = 40;

@@ -1,11 +1,11 @@
 package io.anabranch.system.shard;
 
-import io.anabranch.protocol.SwitchRequests.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
+import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Wait;
 import io.anabranch.shard.role.ShardRole;

@@ -1,6 +1,5 @@
 package io.anabranch.system.shard;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
