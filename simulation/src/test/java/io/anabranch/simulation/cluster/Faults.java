@@ -49,6 +49,9 @@ final class Faults {
         world.pick(List.of(Duration.ofSeconds(1), Duration.ofSeconds(3), Duration.ofSeconds(10)));
     world.after(length, this::stop);
     if (exposure == Exposure.HANDOVERS) {
+      cluster.machines().stream()
+          .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
+          .forEach(machine -> machine.onFailpoint(this::handOverAtHotRow));
       keepHandingOver();
     }
     while (true) {
@@ -92,6 +95,14 @@ final class Faults {
                   .toList()));
       world.after(
           world.between(Duration.ofMillis(20), Duration.ofMillis(500)), this::keepHandingOver);
+    }
+  }
+
+  /** A row is passed on for only a moment, which a handover at a random time would seldom meet. */
+  private void handOverAtHotRow(Machine machine, String step) {
+    if (!over && step.equals("commit.released") && world.chance(0.5)) {
+      world.count("handover at a hot row");
+      moveLeaders(machine);
     }
   }
 
