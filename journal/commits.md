@@ -28,6 +28,8 @@ undoes the rest first. Retries, statement rollback and savepoints are that one r
 
 ## Across shards
 
+This design was later replaced by [one round](one-round-commits.md).
+
 One participant decides, and its commit entry is the decision record. A shard also drives the
 others, so the gateway sends one request, and a dead gateway leaves nothing prepared for long.
 

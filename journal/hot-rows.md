@@ -36,6 +36,8 @@ its rows.
 
 ## Across shards
 
+This part was later [replaced](one-round-commits.md#hot-rows).
+
 Only the deciding shard passes its rows on at the proposal. The others hold theirs through the decision and one more round. Shards took turns at deciding, so a hot
 row was held the long way in half of its two-shard transactions. Now the shard where the transaction waited longest for locks decides.
 

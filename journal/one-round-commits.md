@@ -1,0 +1,85 @@
+# A commit across shards in one round, and hot rows held for none
+
+## The problem
+
+A transaction on two shards took three Raft rounds in a row before its acknowledgement. On 48 shards one write in twenty is such a transaction, so they set the p99.
+A row that every transfer updates took 220 to 264 a second, and its queue caused most of the slow writes in the fault runs.
+
+## The roofline
+
+A transfer needs one round trip from the client for each of its statements, and one majority sync on each shard. The syncs can overlap.
+A hot row can take one transfer for each span that its lock is held. PostgreSQL's semantics hold it from the `UPDATE` until `COMMIT` arrives, so the floor is
+one round trip from the shard to the client if the row is updated last, and two if it is first.
+
+From the table below, a statement's round trip costs about 0.65 ms on one machine, and waiting for another shard's vote about 1.4 ms. So 1,000 a second cannot be had with any Raft round
+inside the lock. Passing it on "as soon as the outcome is certain", which was the plan, ends near 420.
+
+## Who collects the votes
+
+| option | round trips | verdict |
+| --- | --- | --- |
+| A shard decides after the others have prepared | 5 or 6 | [What we had](commits.md#across-shards). |
+| A shard asks for all votes at once | 3 | One more hop than needed, on the path that sets the p99. Not built. |
+| Every shard sends its vote to every other | 2 | 2,256 messages for a statement on 48 shards. Not built, but it is how recovery works. |
+| **The gateway asks for all votes at once** | 2 | Chosen. It keeps nothing: the outcome is a function of the shards' logs. |
+
+CockroachDB fences a missing write with an entry of its own. Here a vote can come only from a leader's memory or from a copy in the log, so the erasure of that copy is the
+fence, and most aborts log nothing on the shard that is missing.
+
+Four things followed from having no decision record.
+
+- **Every shard remembers a commit**, until none of the others is prepared for it. Receipts could not serve: they expire by the clock, and a slot's next
+  transaction replaces them. One question to each shard every 2 s covers all commits, where each used to cost a repeated message and a read barrier.
+- **A vote stores its stamp.** The gateway must know the commit's stamp when it acknowledges, or the connection's next commit could get a lower one.
+- **A cut holds votes.** If it also waited for every prepared transaction, one that was prepared here and held there would void it. So a shard asks, and
+  excuses a transaction whose vote another shard holds for the same cut.
+- **An acknowledged commit still has locks.** `NOWAIT` and `pg_try_advisory_xact_lock` would trip over a connection's own last commit, so they wait for a prepared holder.
+
+A swap does not wait for prepared transactions, since it translates them. The steps before it do, for up to 1 s, so that a misfit that was just mended does not cost an attempt.
+A record of the last release names one decider, which is the case of one other shard that never prepares, so it needs no code of its own.
+
+Shards no longer call each other to commit. That removed `PairCommit`, the shard's coordinator, and the connections that a successor opened before a handover.
+
+**The price** is in availability. A transaction is in doubt while *any* of its shards is silent about its vote, where it used to depend on one. Each shard also logs two entries, so a transfer takes four for three.
+
+## Hot rows
+
+| option | verdict |
+| --- | --- |
+| Pass the row on when the outcome arrives | Built, and kept for rows without a queue. One round stays inside the lock. |
+| Prepare on top of another prepare | Needs dependencies in the log, and recovery through chains of them. Not built. |
+| **The hot shard votes last, and lines its writers up in memory** | Chosen. The log holds only plain commits. Such a transfer takes two rounds, but none inside the lock. |
+| Let updates queue behind a transaction that is still open | No round trip inside the lock either. But `UPDATE` would no longer wait where PostgreSQL's does. Not built. |
+
+[Earlier](hot-rows.md#across-shards) we held that answering at once would show a value that may never commit. `UPDATE 1` shows no value, provided that the update would also succeed on
+the committed row. What remained was the transaction's *next* statement, which must see all that the last holder wrote, on any shard. So the gateway waits before that one,
+unless it too names its rows and locks them all.
+
+Our first design, on paper, failed every writer behind one whose commit failed. A full disk or a swap on one shard would then have failed transactions that never touched it. Since such an update has revealed
+nothing, it is worked out again instead.
+
+## What each change gains
+
+`scripts/transfers` with `WARM_UP=30 WINDOW=4`, on four shards of three replicas, alone on a virtual machine of 32 AMD EPYC cores. `47b436f` and `513380f` ran in turn, three times each, and
+PostgreSQL 15 with one synchronous standby in the same runs as the latter. The two middle rows are `513380f` with the later changes switched off, one run each. Every run's sums were checked.
+
+| transfers a second | one client | 64 clients | Zipf 1.1, 16 clients | hot row last | hot row first |
+| --- | --- | --- | --- | --- | --- |
+| before | 192, 188, 256 | 4,499, 5,638, 4,286 | 1,261, 1,358, 1,523 | 342, 348, 390 | 300, 287, 298 |
+| one round | 266 | 5,311 | 1,278 | **299** | **252** |
+| and updates run ahead of a proposed commit | 258 | 5,268 | 1,588 | 421 | 355 |
+| and hot rows pass on at `COMMIT` | 280, 314, 316 | 6,892, 6,720, 5,829 | 2,241, 2,454, 2,381 | 1,034, 1,104, 1,128 | 586, 662, 624 |
+| PostgreSQL | 890, 1,030, 1,035 | 18,812, 20,687, 22,291 | 3,812, 3,968, 4,210 | 822, 962, 975 | 731, 862, 921 |
+
+One round alone made hot rows *slower*: the row now waited for its own shard's prepare, which the old decider never logged.
+We expected the fourth log entry to cost saturated throughput, and measured no loss. The last change does nothing for uniform keys, so the spread of the first two columns
+over the three lower rows of ours is noise, and the gain with 64 clients is not proven. We did not measure the processor time of a transfer.
+
+## What is left
+
+With the hot row last, a transfer holds it for 0.9 ms, and with it first for 1.6 ms. Both are client round trips: four hops between processes, where PostgreSQL has two. So with the hot row
+first, the goal of 1,000 is **missed**, and PostgreSQL is ahead. `COMMIT` still crosses from the shard's network thread to its loop, and the next writer runs in a further task. We did not try running either in place.
+
+## How the tests did
+
+Eleven bugs were planted in the simulation. One was missed at first: a handover that does not wait for a hot row's line. Random handovers seldom met the moment, so they are now also aimed at it.
