@@ -109,6 +109,8 @@ class OneBuildTest {
     String other = name + "x";
     cluster.ok("branch", "create", other);
     cluster.execute(other, sql("ALTER TABLE @ ADD flag boolean USING id > 0"));
+    // This waits for the other branch's own build, which must not be the one that is stopped.
+    cluster.ok("branch", "verify", other);
     try (Failpoint _ = alterAndStopTheBuild()) {
       cluster.merge(other);
       feed("INSERT INTO @ VALUES (4, 22, '4', true)");
