@@ -18,6 +18,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [building-in-chunks](building-in-chunks.md) | The builder works on chunks of rows |
 | [direct-builds](direct-builds.md) | Large builds go past the page cache, and a leader leaves them to its followers |
 | [kept-indexes](kept-indexes.md) | A merge keeps the indexes that it does not touch |
+| [in-place](in-place.md) | A merge that changes no stored byte copies no row |
 | [damaged-lenders](damaged-lenders.md) | Every copied block is checked, and a damaged lender is told |
 
 ## Staying out of the way
