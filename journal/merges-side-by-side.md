@@ -1,0 +1,72 @@
+# Merges side by side, and pauses
+
+## The problem
+
+Production had one pending switch. A merge that one NULL had blocked held every other merge, and failed production's `CREATE TABLE` with 55006. Nothing but a cancel could stop a build.
+
+## What a switch holds
+
+A switch holds its *footprint*: its tables, the types and comments that it changes, and their names before and after. Switches whose footprints do not overlap give the same schema in any order,
+so they build together and swap one at a time. A merge's footprint also covers its branch's edits. Where production has made one of those already, the diff leaves that table out, and a later
+change of it would bring it back in. The diff is made again before the swap all the same.
+
+A shard has to tell a late `Begin` of a switch that has ended from one that is merely overtaken. With one switch, the highest id did that.
+
+| Option | Verdict |
+| --- | --- |
+| Keep a record of every switch | Unbounded |
+| Each `Begin` carries the lowest id still open | A merge postponed for a day pins 43,000 records at 30 a minute |
+| **Each plan lists the earlier switches still open** | Chosen. Any other lower id has ended, so a shard keeps the open ones and the last that swapped |
+
+The change log names a switch only if its plan has that list. A replica that replays an entry of the last release must write the same bytes as one that applied it then, since the log is chained by checksums.
+
+## Two majorities can leave one replica
+
+Take a merge that is ready on the leader and follower A, and another on the leader and follower B. Each has its majority. After both swaps, each follower is stalled at the swap that it has not built for, and only the
+leader can serve. So readiness is found again after every swap, by a comparison at a new log entry, which a stalled replica cannot reach. It costs a pending merge one entry for each swap beside it. A merge waits for that
+inside its turn to swap, or a stream of small ones could keep it from ever being ready.
+
+A leader's pace is judged for each switch alone. Judged together, a short build beside a long one would have counted as lasting work, and moved the lead.
+
+## Long statements would never have ended
+
+A swap stopped every running statement of the database, and its gateway started it again. That was harmless at a few swaps a day. At one every 2 s, no `UPDATE` longer than that could end, on any table, and a `COPY` would
+fail after 16 swaps. This was found by reading, not by a run. Work that was under way now goes on if its table is unchanged. New work still gets the stale reply, which is how gateways learn of a schema.
+
+## Pausing
+
+| Option | Verdict |
+| --- | --- |
+| Block the build's tasks where they are | They hold builder threads and open views, so other builds and sweeps would wait |
+| Start no new task | The count of rows goes on rising for as long as a 64 MB range takes under a tight budget |
+| **Stop the job, and start it again as after a crash** | Chosen. It holds nothing, needs no new recovery, and loses only the ranges in progress |
+
+The pause is an entry of each shard's log, so followers stop too. The catalog compares each shard's report with what the user wants, which also repairs a late request of a deposed leader.
+
+Builder threads take tasks in order, and a range of a long build keeps its thread while it rests for the budget. A small build has about five steps in a row, and would wait at each. So beside a long build, those of up to
+a million rows get one more thread, under the same budget. Its gain was not measured alone.
+
+## Estimates
+
+The old estimate was rows over the rate of the branch's copy, or over 250,000 rows/s a shard. It knew nothing of scans, of indexes, or of replicas that share a machine. On a busy machine, with 3 million rows, it gave
+0.5 s for a check that took 1.7 s, and 14.5 s for a copy that took 6.2 s.
+
+It is now a cost for each row and step, summed over the replicas of a machine and divided by its processors. Earlier runs of the standard change took 2.8 to 4.2 µs of a core's wall time a row (docs/performance.md, fastest-replicas.md).
+That was split as the builder's processor times are: 1.8 for a copy, 1.6 for an index, and 8 for a new key. The 0.6 of a scan is a guess. No model knows how far builds must yield to writes, so the median error of the last three long builds corrects it.
+
+## Direct DDL
+
+A trace of one statement showed five entries in the catalog's log, a read barrier, and up to seven rounds to the shards. Three steps did nothing:
+
+| Step removed | Why it can go | Its time in a trace on a busy machine, ms |
+| --- | --- | --- |
+| Logging the ids that the edit takes | The plan's own entry logs a higher number before any is used | 2 to 5 |
+| Asking the shards whether they know a switch that was just planned | They cannot | 2 to 6 |
+| Waiting for a majority to build and compare empty tables | Each replica has them as it applies `Begin` | 27 to 51, where it was needed |
+
+Those statements took 75 to 200 ms in all.
+
+## What is not known
+
+`scripts/everyday-merges` times all of this. Its only run was before the new estimates and the shorter DDL, on 8 shared cores of a machine with a load of 100 to 230, so it proves no target. Nine small merges of 20,000 rows,
+2 s apart beside a rebuild of 3 million, took a median of 1.5 s and at worst 2.85 s. The writes' p99 was 22 ms before and 326 ms during them, while the machine's load rose; the cause was not traced. A pause held the count of rows still.
