@@ -28,6 +28,7 @@ final class Handover {
   private int warnings;
   private boolean invited;
   private int ticksLeft;
+  private int backlogTicksLeft;
   private int followersAtWork;
 
   Handover(
@@ -72,7 +73,9 @@ final class Handover {
     Reason reason = policy.tick(view).orElse(null);
     pipelines.forEach(peer -> peer.outranked(policy.outranked(peer.describe(), view)));
     if (successor != null) {
-      if (--ticksLeft == 0) {
+      if (waitsForOwnBacklog()) {
+        backlogTicksLeft--;
+      } else if (--ticksLeft == 0) {
         successor = null;
         policy.failed();
         leadership.releaseHeldBack();
@@ -84,6 +87,14 @@ final class Handover {
       start(reason);
     }
     advance();
+  }
+
+  /**
+   * A slow leader may have more work queued than a handover has time for. Writes wait behind that
+   * queue in any case, and only the handover can end it.
+   */
+  private boolean waitsForOwnBacklog() {
+    return backlogTicksLeft > 0 && !invited && !replica.applier.reached(replica.commitIndex());
   }
 
   void advance() {
@@ -131,6 +142,7 @@ final class Handover {
       }
       invited = false;
       ticksLeft = Ticks.HANDOVER;
+      backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;
       // Brings its commit index up to date, so that it has little to apply once elected.
       successor.heartbeat();
       advance();

@@ -33,6 +33,9 @@ final class Ticks {
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
   static final int HANDOVER = 4;
 
+  /** How much longer a leader that leaves for its slowness may take to apply what it committed. */
+  static final int BACKLOG_OF_A_SLOW_LEADER = 5 * SECOND;
+
   /** The wait after a first failed handover that was not urgent. It doubles with each failure. */
   static final int AFTER_FAILED_HANDOVER = SECOND / 2;
 

@@ -40,6 +40,7 @@ public final class SimulatedProcess implements Scheduler {
   private @Nullable Budget budget;
   private double stallChance;
   private long diskDelayNanos;
+  private long backlogNanos;
   private boolean alive = true;
   private int pauses;
 
@@ -101,6 +102,11 @@ public final class SimulatedProcess implements Scheduler {
     diskDelayNanos = delay.toNanos();
   }
 
+  /** Sets how long each task but a timer waits on the loop named "machine", as behind a queue of requests. */
+  public void backlog(Duration wait) {
+    backlogNanos = wait.toNanos();
+  }
+
   /** Runs a task as this process: now, when its pause ends, or never if it has crashed. */
   void run(Runnable task) {
     if (alive && pauses > 0) {
@@ -154,7 +160,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Loop loop(String loopName) {
-    return new SimulatedLoop(loopName.startsWith("raft-disk"));
+    return new SimulatedLoop(loopName);
   }
 
   @Override
@@ -225,18 +231,28 @@ public final class SimulatedProcess implements Scheduler {
 
   private final class SimulatedLoop implements Loop {
     private final boolean writesLog;
+    private final boolean runsMachine;
     private long busyUntil;
     private int unfinished;
     private boolean closed;
 
-    SimulatedLoop(boolean writesLog) {
-      this.writesLog = writesLog;
+    SimulatedLoop(String name) {
+      writesLog = name.startsWith("raft-disk");
+      runsMachine = name.equals("machine");
     }
 
     @Override
     public void execute(Runnable task) {
+      if (runsMachine && backlogNanos > 0) {
+        runAt(world.nanos() + backlogNanos, () -> enqueue(0, task));
+      } else {
+        enqueue(writesLog ? diskDelayNanos : 0, task);
+      }
+    }
+
+    private void enqueue(long waitNanos, Runnable task) {
       if (!closed) {
-        busyUntil = Math.max(busyUntil, soon() + (writesLog ? diskDelayNanos : 0));
+        busyUntil = Math.max(busyUntil, soon() + waitNanos);
         unfinished++;
         runAt(busyUntil, () -> finish(task));
       }
@@ -244,7 +260,7 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public void executeBrief(Runnable task) {
-      if (!closed && unfinished == 0 && fiber == null && world.random().nextBoolean()) {
+      if (!closed && unfinished == 0 && backlogNanos == 0 && fiber == null && world.random().nextBoolean()) {
         unfinished++;
         finish(task);
       } else {
@@ -269,7 +285,7 @@ public final class SimulatedProcess implements Scheduler {
           world.nanos() + Math.max(0, delay.toNanos()),
           () -> {
             if (!cancelled.get()) {
-              execute(() -> {
+              enqueue(writesLog ? diskDelayNanos : 0, () -> {
                 if (!cancelled.get() && !closed) {
                   task.run();
                 }

@@ -36,6 +36,19 @@ class SlowLeaderSimulationTest {
   }
 
   @Test
+  void aSlowLeaderIsReplacedThoughItsQueueOutlastsAHandover() {
+    Group.run(
+        3,
+        group -> {
+          Member slow = calmLeader(group);
+          slowDisk(group, member -> member == slow);
+          slow.process.backlog(Duration.ofMillis(250));
+          group.director.sleep(PROMISE);
+          group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  @Test
   void aSlowFollowerIsPassedOver() {
     Group.run(
         3,
