@@ -45,6 +45,15 @@ See [replication](../docs/replication.md#slow-leaders) for the method. Before, t
 are the wait that keeps a burst from moving the lead. Nothing moved with the cluster saturated. With all three replicas throttled, the lead
 went back once to the preferred one, which was then no worse than the rest.
 
+## A machine that is slow in short pieces
+
+At twelve shards a real-time process took 2 ms of every 3 from a leader's two cores. It led for all of those 150 s, its writes took up to seconds, and no branch could start,
+since a cut needs every shard within 100 ms. There were two faults.
+
+- **Seven handovers ran out of time.** The leader must apply its log before it invites its successor, and it had more than 200 ms of requests queued. Time spent on that queue no longer counts.
+- **Its delay was at the threshold.** Timers were 2 to 6 ms late and round trips took 8 to 12 ms, where its followers had 0.2 to 1 and 3 to 4.5. Later code, with fewer messages, did not try at all.
+  A late wake-up now counts four times. The leader's own queue is still left out, since it would move the lead under any heavy load.
+
 ## What is left
 
 - A move for slowness or work waits for a warm successor, which can take 90 s after a start.

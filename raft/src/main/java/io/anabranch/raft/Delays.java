@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * What a replica's machine would add to the slower writes, if it led: the longest of the wait for a
- * processor, a sync of the log, and a round trip to a majority. A sum would count a pause up to
+ * What a replica's machine would add to the slower writes, if it led: the longest of the waits for
+ * a processor, a sync of the log, and a round trip to a majority. A sum would count a pause up to
  * three times. Leaders and followers sample alike, so their measures compare. The queue of a
  * leader's own work is left out, since it follows the lead.
  */
@@ -19,6 +19,12 @@ final class Delays {
 
   /** Smaller differences are not worth a handover, which itself delays a few writes. */
   private static final long MARGIN_MICROS = 5_000;
+
+  /**
+   * A write waits for a processor about so often on its leader. Counted once, a machine that had
+   * lost two thirds of its processors in short pieces looked only a little slower than its peers.
+   */
+  private static final int WAKE_UPS_OF_A_WRITE = 4;
 
   private static final long MOST_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
 
@@ -98,7 +104,7 @@ final class Delays {
             .limit(peersForMajority)
             .max()
             .orElse(0);
-    long worst = Longs.max(wakeUps.high(), syncs.high(), roundTrip);
+    long worst = Longs.max(WAKE_UPS_OF_A_WRITE * wakeUps.high(), syncs.high(), roundTrip);
     measuredMicros = (int) Math.min(worst / 1000, MOST_MICROS);
     peakMicros = Math.max(measuredMicros, (int) (peakMicros * PEAK_DECAY));
   }

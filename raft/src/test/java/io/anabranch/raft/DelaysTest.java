@@ -15,7 +15,7 @@ class DelaysTest {
   @Test
   void takesTheWorstOfProcessorDiskAndTheNearestMajority() {
     for (int i = 0; i < 32; i++) {
-      delays.wokeLate(i % 4 == 0 ? 20 * MILLISECOND : 0);
+      delays.wokeLate(i % 4 == 0 ? 5 * MILLISECOND : 0);
       delays.synced(3 * MILLISECOND);
       delays.roundTrip(NEAR, MILLISECOND);
       delays.roundTrip(FAR, 70 * MILLISECOND);

@@ -102,7 +102,10 @@ public final class SimulatedProcess implements Scheduler {
     diskDelayNanos = delay.toNanos();
   }
 
-  /** Sets how long each task but a timer waits on the loop named "machine", as behind a queue of requests. */
+  /**
+   * Sets how long each task but a timer waits on the loop named "machine", as behind a queue of
+   * requests.
+   */
   public void backlog(Duration wait) {
     backlogNanos = wait.toNanos();
   }
@@ -260,7 +263,11 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public void executeBrief(Runnable task) {
-      if (!closed && unfinished == 0 && backlogNanos == 0 && fiber == null && world.random().nextBoolean()) {
+      if (!closed
+          && unfinished == 0
+          && backlogNanos == 0
+          && fiber == null
+          && world.random().nextBoolean()) {
         unfinished++;
         finish(task);
       } else {
@@ -285,11 +292,13 @@ public final class SimulatedProcess implements Scheduler {
           world.nanos() + Math.max(0, delay.toNanos()),
           () -> {
             if (!cancelled.get()) {
-              enqueue(writesLog ? diskDelayNanos : 0, () -> {
-                if (!cancelled.get() && !closed) {
-                  task.run();
-                }
-              });
+              enqueue(
+                  writesLog ? diskDelayNanos : 0,
+                  () -> {
+                    if (!cancelled.get() && !closed) {
+                      task.run();
+                    }
+                  });
             }
           });
       return () -> cancelled.set(true);

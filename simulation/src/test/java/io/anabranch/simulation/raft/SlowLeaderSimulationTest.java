@@ -42,8 +42,10 @@ class SlowLeaderSimulationTest {
         group -> {
           Member slow = calmLeader(group);
           slowDisk(group, member -> member == slow);
+          group.director.sleep(Duration.ofSeconds(2));
           slow.process.backlog(Duration.ofMillis(250));
-          group.director.sleep(PROMISE);
+          // Batches here hold an entry or two, so the queue takes seconds to work off.
+          group.director.sleep(PROMISE.multipliedBy(2));
           group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
         });
   }
