@@ -69,6 +69,8 @@ replicas were filling in.
 ## Wrong guesses, and what was not taken
 
 - **Leaving aligned buffers to the JDK.** Its cache of them leaked native memory at the rate of the reads on some nodes, 2 GB in one build. `DirectFile` has its own.
+- **Putting off lesser work without thinking of its threads.** A follower's tasks held all of a branch machine's builder threads at 0.02 cores, and a leader's read-back
+  took 75 s beside an idle machine. A task now takes on the priority of one that waits for its thread.
 - **Short time slices for the threads of writes**, switched every second within a merge, changed nothing, [for the third time](short-builds.md).
 - **`SCHED_IDLE` for the builder, compiler, collector and RocksDB's threads**, in the same run: 209 single-row writes took over 40 ms against 504, and the builder lost 4%. Phases with no such work differed by a third
   between the same seconds. It stays out for [the old reason](one-budget.md#what-harms-a-write): a busy neighbour would starve threads that hold locks.

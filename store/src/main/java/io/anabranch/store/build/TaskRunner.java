@@ -64,7 +64,7 @@ final class TaskRunner {
             workers
                 .builders()
                 .submit(
-                    priority.get(),
+                    priority,
                     () ->
                         rocks.call(_ -> {
                           requireWanted();
@@ -104,6 +104,17 @@ final class TaskRunner {
   }
 
   TaskPacer pacer() {
-    return new TaskPacer(workers, priority, this::requireWanted);
+    return new TaskPacer(workers, this::pace, this::requireWanted);
+  }
+
+  /**
+   * A task keeps its thread while it rests, which at a low priority can take a minute. So while an
+   * awaited task needs that thread, it works at that task's priority.
+   */
+  private Priority pace() {
+    Priority own = priority.get();
+    return own != Priority.AWAITED && workers.builders().keepsAwaitedTaskWaiting()
+        ? Priority.AWAITED
+        : own;
   }
 }

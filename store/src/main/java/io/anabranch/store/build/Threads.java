@@ -7,7 +7,9 @@ import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -37,6 +39,10 @@ public final class Threads implements Workers.Builders, AutoCloseable {
 
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
   private final TaskQueue waiting = new TaskQueue();
+
+  /** A build's priority may change while its task waits. */
+  private final Queue<Supplier<Priority>> waitingPriorities = new ConcurrentLinkedQueue<>();
+
   private final ThreadPoolExecutor builders;
   private final ThreadPoolExecutor spare = pool(1, lowered(named("builder-short-")));
   private final AtomicInteger longTasks = new AtomicInteger();
@@ -57,7 +63,7 @@ public final class Threads implements Workers.Builders, AutoCloseable {
   }
 
   @Override
-  public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
+  public <T> CompletableFuture<T> submit(Supplier<Priority> priority, Supplier<T> task) {
     longTasks.incrementAndGet();
     return run(task, work -> enqueue(priority, work))
         .whenComplete((_, _) -> longTasks.decrementAndGet());
@@ -71,8 +77,13 @@ public final class Threads implements Workers.Builders, AutoCloseable {
   public Workers.Builders forShortBuilds() {
     return new Workers.Builders() {
       @Override
-      public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
+      public <T> CompletableFuture<T> submit(Supplier<Priority> priority, Supplier<T> task) {
         return run(task, longTasks.get() > 0 ? spare : work -> enqueue(priority, work));
+      }
+
+      @Override
+      public boolean keepsAwaitedTaskWaiting() {
+        return Threads.this.keepsAwaitedTaskWaiting();
       }
 
       @Override
@@ -87,9 +98,20 @@ public final class Threads implements Workers.Builders, AutoCloseable {
   }
 
   /** The pool gets one turn for each task, and a turn takes whichever task is then the first. */
-  private void enqueue(Priority priority, Runnable task) {
-    waiting.add(priority, task);
+  private void enqueue(Supplier<Priority> priority, Runnable task) {
+    waitingPriorities.add(priority);
+    waiting.add(
+        priority.get(),
+        () -> {
+          waitingPriorities.remove(priority);
+          task.run();
+        });
     builders.execute(() -> waiting.take().run());
+  }
+
+  @Override
+  public boolean keepsAwaitedTaskWaiting() {
+    return waitingPriorities.stream().anyMatch(priority -> priority.get() == Priority.AWAITED);
   }
 
   @Override

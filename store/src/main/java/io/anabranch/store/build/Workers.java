@@ -53,11 +53,16 @@ public record Workers(
 
   /** Somewhere to run a build's tasks. */
   public interface Builders {
-    <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task);
+    <T> CompletableFuture<T> submit(Supplier<Priority> priority, Supplier<T> task);
 
     /** Returns where the tasks of a short build run, so that they wait for none of a long one. */
     default Builders forShortBuilds() {
       return this;
+    }
+
+    /** Returns whether a task that somebody waits for has no thread. */
+    default boolean keepsAwaitedTaskWaiting() {
+      return false;
     }
 
     /** Returns the processor time of the calling task's thread. */
@@ -67,7 +72,7 @@ public record Workers(
     static Builders offloadingTo(Scheduler scheduler) {
       return new Builders() {
         @Override
-        public <T> CompletableFuture<T> submit(Priority priority, Supplier<T> task) {
+        public <T> CompletableFuture<T> submit(Supplier<Priority> priority, Supplier<T> task) {
           return scheduler.offload(task);
         }
 
