@@ -68,7 +68,8 @@ public final class Main {
                 history,
                 "check" + Instant.now().getEpochSecond(),
                 seed,
-                new Workload.Load(rate, large, false))) {
+                new Workload.Load(rate, large, false, false),
+                List.of())) {
       System.out.println("recording");
       Instant end = Instant.now().plusSeconds(seconds);
       while (Instant.now().isBefore(end) && !workload.isBroken()) {
@@ -121,7 +122,7 @@ public final class Main {
               split = ",",
               defaultValue = "plain",
               description =
-                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk or uneven.")
+                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk, uneven or everyday.")
           List<Lane.Kind> kinds,
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,

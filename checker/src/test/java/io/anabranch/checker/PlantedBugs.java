@@ -74,6 +74,10 @@ final class PlantedBugs {
                           new Event.Attempt(1, end.span(), Outcome.UNKNOWN, null), 16, 0, 16));
           case ONE_INSTANT ->
               () -> events.add(new Event.Sum(Event.PRODUCTION, end.span(), List.of(), 1));
+          case HOT_ROW_KEEPS_WRITES -> () -> events.add(new Event.HotNumbers(List.of(1)));
+          case SIDE_TABLE_KEEPS_WRITES -> () -> readSide(new Event.SideRow(1, 1, 0, 0));
+          case EDITION_AS_COMMANDED -> () -> readSide(new Event.SideRow(1, 0, 1, -1));
+          case COLUMN_HAS_ITS_OWN_VALUES -> () -> readSide(new Event.SideRow(1, 0, 0, 7));
           case TOTALS_CONSERVED ->
               () ->
                   changeAccount(
@@ -184,6 +188,10 @@ final class PlantedBugs {
         };
     plant.run();
     return events;
+  }
+
+  private void readSide(Event.SideRow row) {
+    events.add(new Event.SideRead("side", end.span(), 1, List.of(row)));
   }
 
   /** Adds a fault after the end, which holds one write for so long. */

@@ -126,7 +126,7 @@ final class BulkChecks {
         && (beforeTheRead || attempt.number() <= group.last());
   }
 
-  private static String outcomes(Stream<Attempt> attempts) {
+  static String outcomes(Stream<Attempt> attempts) {
     return Verdict.tally(
         attempts.map(attempt ->
             attempt.outcome()

@@ -19,6 +19,14 @@ public enum Rule {
   ONE_INSTANT,
   /** Once a reset has returned, no earlier write on the branch shows. */
   RESET_DISCARDS_WRITES,
+  /** Each writer of a hot row is there if it was acknowledged, and not if it failed. */
+  HOT_ROW_KEEPS_WRITES,
+  /** Merges without a copy, overlapping merges and reverts lose, repeat and invent no write. */
+  SIDE_TABLE_KEEPS_WRITES,
+  /** A table has the schema of its last merge or revert, and never that of a paused merge. */
+  EDITION_AS_COMMANDED,
+  /** A column that is added again starts with its default, and a revert brings back the old one. */
+  COLUMN_HAS_ITS_OWN_VALUES,
   TOTALS_CONSERVED,
   /** Production's reads and writes of each key fit one order that respects real time. */
   LINEARIZABLE,

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -29,7 +28,6 @@ final class ServiceChecks {
   /** A transaction is saved after 200 ms of idleness, and the copy has to reach a follower. */
   private static final long SAVED_AFTER_MICROS = 300_000;
 
-  private static final int REFUSED = 3;
   private static final int DIFFERENCE_FOUND = 4;
 
   /**
@@ -132,7 +130,7 @@ final class ServiceChecks {
     for (var command : events.all(Event.Command.class)) {
       findings.require(command.exitCode() != DIFFERENCE_FOUND, Rule.VERIFY_FINDS_NOTHING, command);
       findings.require(
-          command.proper() || duringFault(command.span(), false) || heldByRewrite(command),
+          command.proper() || duringFault(command.span(), false),
           Rule.ONLY_ALLOWED_ERRORS,
           command);
     }
@@ -197,6 +195,31 @@ final class ServiceChecks {
     }
   }
 
+  /** A transaction on a side table or the hot row may be overtaken by a side table's swap. */
+  void checkSideErrors() {
+    for (var write : events.all(Event.SideWrite.class)) {
+      Event.Attempt attempt = write.attempt();
+      Failure failure = attempt.failure();
+      boolean lone = write.ids().size() == 1;
+      checkError(Event.PRODUCTION, attempt, false, lone ? "" : overtaken(attempt));
+      findings.require(
+          !lone || failure == null || mayOutlastFailover(attempt.span(), failure),
+          Rule.FAILOVER_GIVES_NO_ERROR,
+          write);
+    }
+    for (var write : events.all(Event.HotWrite.class)) {
+      checkError(Event.PRODUCTION, write.attempt(), false, overtaken(write.attempt()));
+    }
+  }
+
+  private String overtaken(Event.Attempt attempt) {
+    return attempt.failure() != null
+            && events.all(Event.Edition.class).stream()
+                .anyMatch(edition -> edition.span().overlaps(attempt.span()))
+        ? "40001"
+        : "";
+  }
+
   private void checkError(
       String database, Event.Attempt attempt, boolean inTransaction, String excused) {
     Failure failure = attempt.failure();
@@ -207,34 +230,6 @@ final class ServiceChecks {
         Rule.ONLY_ALLOWED_ERRORS,
         database,
         attempt);
-  }
-
-  /**
-   * {@code branch wait} is refused if a merge has rewritten values since the branch was created.
-   */
-  private boolean heldByRewrite(Event.Command wait) {
-    String branch = wait.arguments().getLast();
-    return wait.exitCode() == REFUSED
-        && branch.startsWith(Event.Reset.BRANCH_PREFIX)
-        && wait.arguments().equals(List.of("branch", "wait", branch))
-        && events.all(Event.Command.class).stream()
-            .filter(command -> command.arguments().equals(List.of("branch", "create", branch)))
-            .anyMatch(create -> duringRewrite(new Span(create.span().start(), wait.span().end())));
-  }
-
-  private boolean duringRewrite(Span span) {
-    var epochs = new HashMap<Integer, Integer>();
-    events.all(Event.Generation.class).forEach(each -> epochs.put(each.number(), each.epoch()));
-    int epoch = 0;
-    for (var merge : events.all(Event.MergeEnded.class)) {
-      if (merge.state().equals("merged") && epochs.getOrDefault(merge.generation(), 0) > epoch) {
-        epoch++;
-        if (span.overlaps(Objects.requireNonNull(swaps.get(merge.generation())))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private boolean duringReset(String branch, Span span) {
@@ -273,6 +268,15 @@ final class ServiceChecks {
   }
 
   void checkStalls() {
+    for (var write : events.all(Event.SideWrite.class)) {
+      Span span = write.attempt().span();
+      findings.require(
+          write.ids().size() > 1
+              || span.millis() <= LONGEST_BLOCK_MILLIS
+              || duringFault(span, true),
+          Rule.NO_WRITE_BLOCKED,
+          write);
+    }
     for (Write write : blockedWrites()) {
       findings.require(
           false,

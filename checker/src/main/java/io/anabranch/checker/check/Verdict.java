@@ -25,10 +25,12 @@ public record Verdict(Findings findings, String summary) {
     events.sightings().forEach(new SchemaChecks(events, findings)::check);
     AftermathChecks.check(events, findings);
     BulkChecks.check(events, findings);
+    SideChecks.check(events, findings);
     var service = new ServiceChecks(events, findings);
     service.checkErrors();
     service.checkCopies();
     service.checkBulkErrors();
+    service.checkSideErrors();
     if (checkStalls) {
       service.checkStalls();
       service.checkPauses();
@@ -38,6 +40,7 @@ public record Verdict(Findings findings, String summary) {
         findings,
         counts(events, service)
             + BulkChecks.summary(events)
+            + SideChecks.summary(events)
             + pauses(events, service)
             + new Stalls(events).describe(service.overLimit()));
   }

@@ -42,6 +42,7 @@ final class Cluster implements AutoCloseable {
   private final Map<String, Machine> machines = new LinkedHashMap<>();
   private final Map<String, Integer> monitorPorts = new HashMap<>();
   private final Map<String, String> namespaces = new HashMap<>();
+  private final List<String> productionGateways = new ArrayList<>();
   private final Monitors monitors;
   private final List<Machine> replaced = new ArrayList<>();
   private final StringBuilder file = new StringBuilder();
@@ -74,6 +75,9 @@ final class Cluster implements AutoCloseable {
         add(side + "-gateway", side, "gateway");
       }
     }
+    if (lane.kind() == Lane.Kind.EVERYDAY) {
+      add(Side.PRODUCTION + "-second-gateway", Side.PRODUCTION, "gateway");
+    }
     Programs.run(
         launcher, "config", "credentials", Files.writeString(folder.resolve("cluster.toml"), file));
     monitors = new Monitors(folder.resolve("credentials"), lane.kind() == Lane.Kind.TLS);
@@ -101,6 +105,11 @@ final class Cluster implements AutoCloseable {
     return all().stream()
         .filter(machine -> machine.side() == side && !machine.isGateway())
         .toList();
+  }
+
+  /** Returns the addresses at which production takes SQL. */
+  List<String> productionGateways() {
+    return List.copyOf(productionGateways);
   }
 
   Path failpoints(Side side) {
@@ -229,7 +238,11 @@ final class Cluster implements AutoCloseable {
       file.append("cluster = '" + side + "'\n");
     }
     if (!role.equals("shard")) {
-      file.append("client_port = " + freePort() + "\n");
+      int clientPort = freePort();
+      file.append("client_port = " + clientPort + "\n");
+      if (side == Side.PRODUCTION) {
+        productionGateways.add(host + ":" + clientPort);
+      }
     }
     machines.put(
         id, new Machine(id, side, host, port, disk, command(id, side, id, folder), history));

@@ -48,7 +48,8 @@ public record FaultRun(Path launcher, Path folder, Lane lane, boolean isolated, 
               history,
               "check",
               lane.ownSeed(),
-              lane.kind().load())) {
+              lane.kind().load(),
+              cluster.productionGateways())) {
         if (lane.kind() == Lane.Kind.TLS) {
           List<Machine> replicas = cluster.replicas(Side.PRODUCTION);
           history.add(cluster.network().overhear(replicas.get(0), replicas.get(1)));

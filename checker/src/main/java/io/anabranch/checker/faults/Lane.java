@@ -39,10 +39,16 @@ public record Lane(List<Kind> kinds, int number, long seed) {
     /** It has large commits, DDL with rows, sums and resets. Half its faults land in the first. */
     BULK,
     /** Its faults strike while one replica has a build or a seed that another lacks. */
-    UNEVEN;
+    UNEVEN,
+    /**
+     * Merges overlap, pause and are reverted, beside a hot row and on two gateways. Many faults
+     * strike two nodes.
+     */
+    EVERYDAY;
 
     Workload.Load load() {
-      return new Workload.Load(this == PEAK ? PEAK_RATE : 0, this == LARGE, this == BULK);
+      return new Workload.Load(
+          this == PEAK ? PEAK_RATE : 0, this == LARGE, this == BULK, this == EVERYDAY);
     }
 
     /** Only the optimizing compiler has the processor's instructions for encryption. */
@@ -65,6 +71,8 @@ public record Lane(List<Kind> kinds, int number, long seed) {
           case BULK ->
               alternate(
                   Scenario.matching(LargeCommits.all(), only), Scenario.matching(all, ABRUPT));
+          case EVERYDAY ->
+              alternate(Scenario.matching(Together.all(), only), Scenario.matching(all, ABRUPT));
           case UNEVEN -> endless(Scenario.matching(UnevenReplicas.all(), only), ownSeed());
           case LARGE ->
               alternate(
@@ -89,7 +97,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
 
   int shards() {
     return switch (kind()) {
-      case PLAIN, TLS, BULK -> 2 + number % 3;
+      case PLAIN, TLS, BULK, EVERYDAY -> 2 + number % 3;
       case UNEVEN -> 1 + number % 3;
       case PEAK -> 2;
       case LARGE -> 1;

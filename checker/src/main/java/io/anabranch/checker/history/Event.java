@@ -98,13 +98,29 @@ public sealed interface Event {
   record Sum(String database, Span span, List<String> queries, long total) implements Event {}
 
   /** A write on a branch, and how many of its rows were left by the reset that followed. */
-  record Reset(String database, Attempt write, long rowsLeft) implements Event {
-    /** The branches that are reset have this and a number as their names. */
-    public static final String BRANCH_PREFIX = "reset";
-  }
+  record Reset(String database, Attempt write, long rowsLeft) implements Event {}
 
   /** The failure of a query that reads several shards at one instant. */
   record SumFailed(String database, Span span, Failure failure) implements Event {}
+
+  /** A transaction that adds its number to the hot row, and inserts it into another table. */
+  record HotWrite(Attempt attempt) implements Event {}
+
+  /** The numbers in that table, at rest. */
+  record HotNumbers(List<Integer> numbers) implements Event {}
+
+  /** A row of a side table. A write raises its version, and copies that into its note. */
+  record SideRow(int id, int version, int edition, int note) {}
+
+  /** A commit on a side table: one statement for each row. */
+  record SideWrite(String table, Attempt attempt, List<Integer> ids, List<SideRow> returned)
+      implements Event {}
+
+  /** One query of a whole side table in production. */
+  record SideRead(String table, Span span, int expectedRows, List<SideRow> rows) implements Event {}
+
+  /** Within the span, a merge or a revert gave a side table this edition of its schema. */
+  record Edition(String table, int number, Span span, boolean byRevert) implements Event {}
 
   /** A write on a branch, which sets an account's owner to the write's id. */
   record OwnWrite(

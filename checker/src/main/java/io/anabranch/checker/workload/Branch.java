@@ -87,6 +87,12 @@ final class Branch {
     history.add(new Event.Reshape(name, Span.since(start), generation));
   }
 
+  /** Waits for the rebase that a rewrite, allowed since then, must bring about by itself. */
+  void followRewrite(long allowed, int generation) {
+    commands.insist("branch", "wait", name);
+    history.add(new Event.Reshape(name, Span.since(allowed), generation));
+  }
+
   void drop() {
     client.close();
     commands.insist(answer -> answer.errorKind().equals("not_found"), "branch", "drop", name);

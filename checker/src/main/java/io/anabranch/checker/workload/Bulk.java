@@ -118,20 +118,11 @@ final class Bulk {
         });
   }
 
-  /** A merge that rewrites values holds the branch until it is rebased. */
-  private boolean catchUp(String branch) {
-    Tool.Answer answer = commands.attempt(_ -> false, "branch", "wait", branch);
-    if (answer.errorKind().equals("refused")) {
-      commands.insist("branch", "rebase", branch);
-    }
-    return answer.ok();
-  }
-
   private void resetOneBranch(SplittableRandom random) {
-    String name = Event.Reset.BRANCH_PREFIX + ++branches;
+    String name = "reset" + ++branches;
     commands.insist(
         answer -> answer.errorKind().equals("already_exists"), "branch", "create", name);
-    Patience.until("the feed of " + name, () -> catchUp(name));
+    commands.insist("branch", "wait", name);
     URI url = commands.url(name);
     try (var crew = new Crew(history);
         var session = new Session(url)) {

@@ -87,7 +87,8 @@ final class Client implements AutoCloseable {
     return write;
   }
 
-  void writeOwn(long account) {
+  /** Returns whether the write was acknowledged. */
+  boolean writeOwn(long account) {
     long id = WRITE_IDS.incrementAndGet();
     long start = Span.now();
     try {
@@ -95,6 +96,7 @@ final class Client implements AutoCloseable {
       history.add(
           new Event.OwnWrite(
               database, id, account, Span.since(start), Outcome.ACKNOWLEDGED, null, returned));
+      return true;
     } catch (SQLException e) {
       history.add(
           new Event.OwnWrite(
@@ -105,6 +107,7 @@ final class Client implements AutoCloseable {
               session.outcomeOf(e),
               session.recover(e),
               List.of()));
+      return false;
     }
   }
 

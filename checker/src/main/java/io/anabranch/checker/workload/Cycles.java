@@ -4,7 +4,9 @@ import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.Event.Generation;
 import io.anabranch.checker.history.Event.Leg;
 import io.anabranch.checker.history.History;
+import io.anabranch.checker.history.Span;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -12,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Branches, alters and merges, again and again. Beside each cycle's branch stands a steady one,
- * which takes own writes and lives through the merges.
+ * which takes own writes and lives through the merges. There may also be an untouched one, which is
+ * only read, and so is rebased by itself after a rewrite.
  */
 public final class Cycles {
   /** The steady branch writes accounts below this, which production writes most. */
   private static final int OWN_ACCOUNTS = 9;
+
+  private static final int FIRST_OWN_ACCOUNT = 2;
 
   private final Commands commands;
   private final Tables tables;
@@ -25,7 +30,11 @@ public final class Cycles {
   private final SplittableRandom random;
   private Generation current = new Generation(0, 0, false, false);
   private int generations;
+  private final boolean withUntouched;
   private @Nullable Steady steady;
+
+  /** The branch of the last merge, if that changed the keys and has not been finished. */
+  private Optional<String> revertible = Optional.empty();
 
   /** The last cycle's reads of its branches, which go on while the next one prepares its merge. */
   private CompletableFuture<Void> inspection = CompletableFuture.completedFuture(null);
@@ -53,14 +62,16 @@ public final class Cycles {
     RIVALLED
   }
 
-  private record Steady(Branch branch, Crew crew) {}
+  private record Steady(Branch branch, Optional<Branch> untouched, Crew crew) {}
 
   Cycles(
       Commands commands,
       Tables tables,
       History history,
       Client production,
-      SplittableRandom random) {
+      SplittableRandom random,
+      boolean withUntouched) {
+    this.withUntouched = withUntouched;
     this.commands = commands;
     this.tables = tables;
     this.history = history;
@@ -92,9 +103,13 @@ public final class Cycles {
   void runOne() {
     Course drawn = Course.values()[random.nextInt(1, Course.values().length)];
     if (drawn == Course.SEEDED || favoured == Course.SEEDED) {
+      // The mirror outlives its branches while a change of key can be reverted.
+      revertible.ifPresent(name -> commands.insist("merge", "finish", name));
+      revertible = Optional.empty();
       dropSteady();
     }
     Branch bystander = steady().branch();
+    Optional<Branch> untouched = steady().untouched();
     Generation next = drawGeneration(drawn);
     boolean paused = random.nextInt(4) == 0;
     Branch branch = create("change" + next.number(), paused);
@@ -107,7 +122,10 @@ public final class Cycles {
     inspection.join();
     List<Long> held = random.nextInt(3) == 0 ? bystander.pause() : List.of();
     Generation before = current;
+    long allowed = Span.now();
     if (finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured)) {
+      revertible =
+          next.rekeyed() != current.rekeyed() ? Optional.of(branch.name()) : Optional.empty();
       current = next;
       swaps.incrementAndGet();
     }
@@ -118,6 +136,8 @@ public final class Cycles {
     inspection =
         CompletableFuture.allOf(
             inBackground(() -> inspectMerged(branch, before, after)),
+            inBackground(
+                () -> untouched.ifPresent(it -> inspectUntouched(it, allowed, before, after))),
             inBackground(() -> inspectBystander(bystander, held, rebases ? after : null)));
   }
 
@@ -149,6 +169,14 @@ public final class Cycles {
     }
     branch.catchUp();
     branch.drop();
+  }
+
+  private static void inspectUntouched(
+      Branch untouched, long allowed, Generation before, Generation after) {
+    if (after.epoch() > before.epoch()) {
+      untouched.followRewrite(allowed, after.number());
+    }
+    untouched.catchUp();
   }
 
   private static void inspectBystander(
@@ -242,20 +270,32 @@ public final class Cycles {
       var crew = new Crew(history);
       Client client = branch.connect();
       SplittableRandom own = random.split();
+      // Without an own row, a rewrite would rebase the branch instead of holding it.
+      Patience.until("a first own write", () -> client.writeOwn(FIRST_OWN_ACCOUNT));
       crew.repeat(
           "branch client",
           20,
           () -> {
             if (own.nextInt(3) == 0) {
-              client.writeOwn(own.nextInt(2, OWN_ACCOUNTS));
+              client.writeOwn(own.nextInt(FIRST_OWN_ACCOUNT, OWN_ACCOUNTS));
             } else {
               client.read(tables.skewed(own));
             }
           },
           client::close);
-      steady = new Steady(branch, crew);
+      steady =
+          new Steady(
+              branch, withUntouched ? Optional.of(startUntouched(crew)) : Optional.empty(), crew);
     }
     return steady;
+  }
+
+  private Branch startUntouched(Crew crew) {
+    Branch branch = create("untouched" + generations, false);
+    Client reader = branch.connect();
+    SplittableRandom accounts = random.split();
+    crew.repeat("untouched reader", 20, () -> reader.read(tables.skewed(accounts)), reader::close);
+    return branch;
   }
 
   private void dropSteady() {
@@ -263,6 +303,7 @@ public final class Cycles {
     if (steady != null) {
       steady.crew().close();
       steady.branch().drop();
+      steady.untouched().ifPresent(Branch::drop);
       steady = null;
     }
   }

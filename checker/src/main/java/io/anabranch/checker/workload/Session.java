@@ -112,15 +112,20 @@ public final class Session implements AutoCloseable {
 
   /** Runs a lone statement, or several as a transaction. */
   Event.Attempt attempt(int number, List<String> statements) {
+    return attempt(number, statements, _ -> "");
+  }
+
+  /** The same, with a reader for the rows that the statements return. */
+  Event.Attempt attempt(int number, List<String> statements, RowReader<?> reader) {
     long start = Span.now();
     boolean committing = statements.size() == 1;
     try {
       if (committing) {
-        execute(statements.getFirst());
+        query(reader, statements.getFirst());
       } else {
         begin();
         for (String statement : statements) {
-          execute(statement);
+          query(reader, statement);
         }
         committing = true;
         commit();

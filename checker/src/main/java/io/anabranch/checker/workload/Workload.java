@@ -1,14 +1,17 @@
 package io.anabranch.checker.workload;
 
+import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.RateLimiter;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
 import java.net.URI;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All the clients of a run, from the creation of their tables to the last read at rest. */
@@ -16,6 +19,7 @@ public final class Workload implements AutoCloseable {
   private static final int ACCOUNTS = 3000;
   private static final int CLIENTS = 8;
   private static final int LONG_WRITERS = 2;
+  private static final int SIDE_TABLES = 2;
   private static final int HICCUP_MILLIS = 30;
   private static final int PAUSE_MILLIS = 20;
 
@@ -32,10 +36,12 @@ public final class Workload implements AutoCloseable {
   private final History history;
   private final Tables tables;
   private final URI url;
+  private final Iterator<URI> gateways;
   private final Crew clients;
   private final Crew control;
   private final Cycles cycles;
   private final @Nullable Bulk bulk;
+  private final @Nullable HotRow hotRow;
 
   /**
    * How much a run asks of the cluster.
@@ -43,17 +49,28 @@ public final class Workload implements AutoCloseable {
    * @param rate single-row writes a second on each shard, on top of the ordinary clients'
    * @param large whether each shard gets some hundred megabytes of idle rows
    * @param bulk whether large commits, DDL with rows, sums and resets run too
+   * @param everyday whether side tables are merged and reverted meanwhile, beside a hot row and a
+   *     branch that is rebased by itself
    */
-  public record Load(int rate, boolean large, boolean bulk) {}
+  public record Load(int rate, boolean large, boolean bulk, boolean everyday) {}
 
-  /** Creates the tables and starts the clients. */
-  public Workload(Tool tool, History history, String prefix, long seed, Load load)
+  /**
+   * Creates the tables and starts the clients.
+   *
+   * @param addresses of production's gateways, which clients take in turn; with none, all use the
+   *     one that {@code url} prints
+   */
+  public Workload(
+      Tool tool, History history, String prefix, long seed, Load load, List<String> addresses)
       throws SQLException {
     this.tool = tool;
     this.history = history;
     tables = new Tables(prefix, ACCOUNTS, load.large(), load.bulk());
     var commands = new Commands(tool, history);
     url = commands.url(Event.PRODUCTION);
+    gateways =
+        Iterators.cycle(
+            addresses.isEmpty() ? List.of(url) : addresses.stream().map(this::urlAt).toList());
     int shards;
     try (var session = new Session(url)) {
       shards = session.positions().size();
@@ -79,7 +96,11 @@ public final class Workload implements AutoCloseable {
     if (bulk != null) {
       bulk.start(url, clients, random.split());
     }
-    cycles = new Cycles(commands, tables, history, connect(), random.split());
+    hotRow = load.everyday() ? new HotRow(tables, history) : null;
+    if (hotRow != null) {
+      startEveryday(hotRow, commands, random.split());
+    }
+    cycles = new Cycles(commands, tables, history, connect(), random.split(), load.everyday());
     control.repeat("cycles", 0, cycles::runOne, cycles::finish);
   }
 
@@ -112,8 +133,32 @@ public final class Workload implements AutoCloseable {
       if (bulk != null) {
         bulk.countAtRest(url);
       }
+      if (hotRow != null) {
+        hotRow.readAtRest(url);
+      }
     } catch (Patience.Exhausted e) {
       history.add(new Event.Breakdown(Span.now(), e.toString()));
+    }
+  }
+
+  private void startEveryday(HotRow hot, Commands commands, SplittableRandom seeds)
+      throws SQLException {
+    List<SideTable> sides =
+        IntStream.range(0, SIDE_TABLES)
+            .mapToObj(i -> new SideTable(tables.named("@side" + i), history))
+            .toList();
+    try (var session = new Session(url)) {
+      hot.create(session);
+      for (SideTable side : sides) {
+        side.create(session);
+      }
+    }
+    hot.start(gateways::next, clients);
+    for (SideTable side : sides) {
+      side.start(gateways::next, clients, seeds.split());
+      List<String> moreEdits = side.equals(sides.getFirst()) ? List.of(hot.edit()) : List.of();
+      var merges = new SideMerges(side, moreEdits, commands, tables, seeds.split());
+      control.repeat("side merges", 0, merges::runOne, () -> {});
     }
   }
 
@@ -173,7 +218,11 @@ public final class Workload implements AutoCloseable {
     }
   }
 
+  private URI urlAt(String address) {
+    return URI.create(url.toString().replace(url.getHost() + ":" + url.getPort(), address));
+  }
+
   private Client connect() {
-    return new Client(Event.PRODUCTION, url, tables, history);
+    return new Client(Event.PRODUCTION, gateways.next(), tables, history);
   }
 }
