@@ -80,6 +80,9 @@ over the three lower rows of ours is noise, and the gain with 64 clients is not 
 With the hot row last, a transfer holds it for 0.9 ms, and with it first for 1.6 ms. Both are client round trips: four hops between processes, where PostgreSQL has two. So with the hot row
 first, the goal of 1,000 is **missed**, and PostgreSQL is ahead. `COMMIT` still crosses from the shard's network thread to its loop, and the next writer runs in a further task. We did not try running either in place.
 
+A node's rehearsal does not take the path of a hot row, so a new leader first runs it cold. The slowest write of a clean restart has not been measured since these changes;
+`scripts/transfers DIR restarts` does that.
+
 ## How the tests did
 
-Eleven bugs were planted in the simulation. One was missed at first: a handover that does not wait for a hot row's line. Random handovers seldom met the moment, so they are now also aimed at it.
+Eleven bugs were planted, and the simulation caught each within 64 seeds. One was missed at first: a handover that does not wait for a hot row's line. Random handovers seldom met the moment, so they are now also aimed at it.

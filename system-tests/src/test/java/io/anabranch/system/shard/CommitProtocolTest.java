@@ -239,7 +239,9 @@ class CommitProtocolTest extends ShardsTest {
     for (String step : List.of("commit.preparing", "commit.prepared")) {
       List<NodeId> leaders = loseLeadersAt(step, 1);
       Transaction transaction = incrementBoth(session);
-      shards.lose((from, to) -> from.equals(Shards.GATEWAY) && to.equals(leaders.getLast()));
+      // However slow the first vote is, the second shard can neither vote nor save a copy
+      // meanwhile.
+      shards.isolate(leaders.getLast());
 
       assertThat(stateOf(transaction::commit)).as(step).isEqualTo(SqlState.SERIALIZATION_FAILURE);
       assertBothAreFreeAndHold(10, step);
