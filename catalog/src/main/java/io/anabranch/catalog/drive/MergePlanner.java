@@ -152,7 +152,11 @@ public final class MergePlanner {
     double rows =
         sizes.stream()
             .mapToDouble(shard ->
-                sum(shard, costs, (cost, size) -> cost.work() == TableWork.COPY ? size.rows() : 0))
+                sum(
+                    shard,
+                    costs,
+                    (cost, size) ->
+                        cost.work() == TableWork.COPY ? size.rows() * cost.shareOfBranchCopy() : 0))
             .max()
             .orElse(0);
     if (rows == 0) {

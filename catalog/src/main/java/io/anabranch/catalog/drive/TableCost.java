@@ -53,6 +53,12 @@ record TableCost(TableChange.Altered change, TableWork work, long indexes) {
     return rows * (pass + indexes * INDEX_MICROS) / 1e6;
   }
 
+  /** A branch that copies a table builds all its indexes, where production keeps some. */
+  double shareOfBranchCopy() {
+    return (COPY_MICROS + indexes * INDEX_MICROS)
+        / (COPY_MICROS + change.after().indexes().size() * INDEX_MICROS);
+  }
+
   long diskBytes(TableSize size) {
     return Math.round(
         size.diskBytes() * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes * ROOM_OF_AN_INDEX));
