@@ -7,7 +7,7 @@ import io.anabranch.bench.cycle.Cluster;
 import io.anabranch.bench.peers.Cores;
 import io.anabranch.bench.report.Comparison;
 import io.anabranch.bench.report.Printable;
-import io.anabranch.bench.workload.Session;
+import io.anabranch.bench.workload.ClientConnection;
 import io.anabranch.bench.workload.SharedRate;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,7 +106,7 @@ public final class BenchCommand implements Callable<Integer> {
         new Run(cluster, settings)
             .traffic(traffic -> {
               cluster.show("traffic, until " + stop + " exists", 0, 0);
-              try (Session session = new Session(cluster.production())) {
+              try (ClientConnection session = new ClientConnection(cluster.production())) {
                 for (long start = System.nanoTime();
                     !Files.exists(stop) && System.nanoTime() - start < seconds * 1e9; ) {
                   SharedRate.get(session)

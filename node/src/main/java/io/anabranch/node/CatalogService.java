@@ -5,7 +5,7 @@ import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
-import io.anabranch.catalog.Rehearsal;
+import io.anabranch.catalog.MergeRehearsal;
 import io.anabranch.catalog.http.HttpApi;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
@@ -18,7 +18,7 @@ import java.util.Map;
 /** A replica of the catalog, and the HTTP API in front of it. */
 record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) implements Service {
   static Service start(NodeRuntime node) throws IOException {
-    Rehearsal.run();
+    MergeRehearsal.run();
     List<Member> members = node.cluster().nodes().stream().map(CatalogService::member).toList();
     var settings =
         new CatalogSettings(

@@ -10,7 +10,7 @@ import io.anabranch.base.budget.Priority;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.Builder;
-import io.anabranch.store.build.Rehearsal;
+import io.anabranch.store.build.BuildRehearsal;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
@@ -59,7 +59,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private long sweptLogBytes;
   private long spilledBytes;
   private boolean startsDue;
-  private volatile @Nullable Rehearsal rehearsal;
+  private volatile @Nullable BuildRehearsal rehearsal;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
     loop = new StoreLoop(shardLoop, rocks);
@@ -113,7 +113,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   private void rehearse(Priority priority) {
     if (storage.claimRehearsal()) {
-      var started = new Rehearsal(rehearsalFolder(), storage.tuning(), storage.workers(), priority);
+      var started = new BuildRehearsal(rehearsalFolder(), storage.tuning(), storage.workers(), priority);
       rehearsal = started;
       started.start();
     }
@@ -426,6 +426,6 @@ final class RocksStore implements Store, Ledger.Listener {
     rocks.close();
 
     storage.closed(this);
-    Optional.ofNullable(rehearsal).ifPresent(Rehearsal::close);
+    Optional.ofNullable(rehearsal).ifPresent(BuildRehearsal::close);
   }
 }

@@ -7,7 +7,7 @@ import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
 import io.anabranch.bench.workload.LatencyLog;
 import io.anabranch.bench.workload.Pacer;
-import io.anabranch.bench.workload.Session;
+import io.anabranch.bench.workload.ClientConnection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -29,7 +29,7 @@ final class LagProbe implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final List<Database> branches;
-  private final Map<Session, List<Session>> readers = new ConcurrentHashMap<>();
+  private final Map<ClientConnection, List<ClientConnection>> readers = new ConcurrentHashMap<>();
   private final Pacer pacer;
 
   LagProbe(Cluster cluster, List<String> names, LatencyLog log) {
@@ -44,14 +44,14 @@ final class LagProbe implements AutoCloseable {
   }
 
   /** Negative accounts belong to no slice of the load. */
-  private void probe(Session production) throws SQLException {
+  private void probe(ClientConnection production) throws SQLException {
     RandomGenerator random = ThreadLocalRandom.current();
     Charge charge =
         Charge.of(-random.nextLong(1, Integer.MAX_VALUE), random.nextInt(Integer.MAX_VALUE));
     charge.bind(production.prepare(Charge.insertInto(Dataset.MAIN_TABLE))).executeUpdate();
-    Session branch =
+    ClientConnection branch =
         readers
-            .computeIfAbsent(production, _ -> branches.stream().map(Session::new).toList())
+            .computeIfAbsent(production, _ -> branches.stream().map(ClientConnection::new).toList())
             .get(random.nextInt(branches.size()));
     try {
       await(branch, charge);
@@ -61,7 +61,7 @@ final class LagProbe implements AutoCloseable {
     }
   }
 
-  private static void await(Session branch, Charge charge) throws SQLException {
+  private static void await(ClientConnection branch, Charge charge) throws SQLException {
     PreparedStatement query =
         branch.prepare("SELECT charge_id FROM charges WHERE account_id = ? AND charge_id = ?");
     query.setLong(1, charge.account());
@@ -81,6 +81,6 @@ final class LagProbe implements AutoCloseable {
   @Override
   public void close() {
     pacer.close();
-    readers.values().forEach(sessions -> sessions.forEach(Session::close));
+    readers.values().forEach(sessions -> sessions.forEach(ClientConnection::close));
   }
 }

@@ -6,7 +6,7 @@ import io.anabranch.bench.workload.Charge;
 import io.anabranch.bench.workload.Checker;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
-import io.anabranch.bench.workload.Session;
+import io.anabranch.bench.workload.ClientConnection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,14 +20,14 @@ public final class OpenTransaction {
   private static final long ACCOUNT = 0;
 
   private final Database database;
-  private final Session session;
+  private final ClientConnection session;
   private final int firstId;
   private final long began;
 
   public OpenTransaction(Database database) {
     this.database = database;
     firstId = (int) rowsFrom(0);
-    session = new Session(database);
+    session = new ClientConnection(database);
     try {
       session.connection().setAutoCommit(false);
       insert(firstId);

@@ -74,7 +74,7 @@ public final class Checker {
           Lists.partition(ledger.part().split(ACCOUNTS_PER_QUERY), QUERIES_PER_TASK),
           threads,
           task -> {
-            try (Session session = new Session(database)) {
+            try (ClientConnection session = new ClientConnection(database)) {
               for (Dataset.Part accounts : task) {
                 progress.accept(
                     total
@@ -89,12 +89,12 @@ public final class Checker {
   }
 
   private static Result scanPatiently(
-      Session session, Ledger ledger, Dataset.Part accounts, boolean adopting) {
+      ClientConnection session, Ledger ledger, Dataset.Part accounts, boolean adopting) {
     for (int attempt = 1; ; attempt++) {
       try {
         return scan(session, ledger, accounts, adopting);
       } catch (SQLException e) {
-        if (attempt == ATTEMPTS || !Session.isPassing(e)) {
+        if (attempt == ATTEMPTS || !ClientConnection.isPassing(e)) {
           throw Database.failure(e);
         }
         session.close();
@@ -104,7 +104,7 @@ public final class Checker {
   }
 
   private static Result scan(
-      Session session, Ledger ledger, Dataset.Part accounts, boolean adopting) throws SQLException {
+      ClientConnection session, Ledger ledger, Dataset.Part accounts, boolean adopting) throws SQLException {
     PreparedStatement query =
         session.prepare(
             "SELECT * FROM " + accounts.table() + " WHERE account_id >= ? AND account_id < ?");
@@ -184,7 +184,7 @@ public final class Checker {
   }
 
   /** After the standard change this query reads the new index. */
-  private static Result checkIndex(Session session, Dataset.Part accounts, long expected)
+  private static Result checkIndex(ClientConnection session, Dataset.Part accounts, long expected)
       throws SQLException {
     long found =
         Database.number(

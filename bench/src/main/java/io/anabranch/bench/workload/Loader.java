@@ -77,7 +77,7 @@ public final class Loader {
               .values()
               .forEach(accounts -> copies.addAll(Lists.partition(accounts, ACCOUNTS_PER_COPY)));
           Collections.shuffle(copies);
-          try (Session session = new Session(database)) {
+          try (ClientConnection session = new ClientConnection(database)) {
             for (List<Long> accounts : copies) {
               copy(session, task.table(), text(accounts));
               progress.accept(loaded.addAndGet((long) accounts.size() * Charge.PER_ACCOUNT));
@@ -101,7 +101,7 @@ public final class Loader {
    * A long load outlives a failover. A duplicate key after an unknown outcome means that it
    * committed.
    */
-  private void copy(Session session, String table, byte[] rows) {
+  private void copy(ClientConnection session, String table, byte[] rows) {
     boolean mayHaveCommitted = false;
     for (int attempt = 1; ; attempt++) {
       try {
@@ -112,7 +112,7 @@ public final class Loader {
           return;
         }
         mayHaveCommitted |= Database.isOutcomeUnknown(e);
-        if (attempt == ATTEMPTS || !Session.isPassing(e)) {
+        if (attempt == ATTEMPTS || !ClientConnection.isPassing(e)) {
           throw Database.failure(e);
         }
         session.close();

@@ -23,7 +23,7 @@ public final class Pacer implements AutoCloseable {
 
   /** Work on the calling thread's session. */
   public interface Work {
-    void run(Session session) throws SQLException;
+    void run(ClientConnection session) throws SQLException;
   }
 
   /** One request, and who hears how it went. */
@@ -39,7 +39,7 @@ public final class Pacer implements AutoCloseable {
       Duration took, Duration queued, boolean connectionWasFree, @Nullable String error) {}
 
   private final Supplier<Request> requests;
-  private final List<Session> sessions;
+  private final List<ClientConnection> sessions;
   private final List<Thread> threads;
   private final long start;
   private final AtomicLong next = new AtomicLong();
@@ -56,7 +56,7 @@ public final class Pacer implements AutoCloseable {
   Pacer(Database database, int connections, double perSecond, Supplier<Request> requests) {
     this.requests = requests;
     setRate(perSecond);
-    sessions = Stream.generate(() -> new Session(database)).limit(connections).toList();
+    sessions = Stream.generate(() -> new ClientConnection(database)).limit(connections).toList();
     Parallel.forEach(
         sessions,
         Math.min(connections, 8),
@@ -74,7 +74,7 @@ public final class Pacer implements AutoCloseable {
             .toList();
   }
 
-  private void work(Session session) {
+  private void work(ClientConnection session) {
     for (long due = nextDue(); due <= stopAfter; due = nextDue()) {
       boolean free = elapsed() < due;
       while (elapsed() < due && due <= stopAfter) {
@@ -88,7 +88,7 @@ public final class Pacer implements AutoCloseable {
     session.close();
   }
 
-  private void send(Session session, long due, boolean free) {
+  private void send(ClientConnection session, long due, boolean free) {
     Request request = requests.get();
     Duration queued = Duration.ofNanos(elapsed() - due);
     String error = null;
@@ -124,7 +124,7 @@ public final class Pacer implements AutoCloseable {
     threads.forEach(thread ->
         joinUninterruptibly(thread, GRACE.minusNanos(elapsed() - stopAfter).plusMillis(1)));
     abandoned = true;
-    sessions.forEach(Session::close);
+    sessions.forEach(ClientConnection::close);
     threads.forEach(thread -> joinUninterruptibly(thread, GRACE));
   }
 }

@@ -23,7 +23,7 @@ public final class SharedRate {
   }
 
   /** Returns the rate, or nothing while a fault keeps it from being read. */
-  public static OptionalInt get(Session production) {
+  public static OptionalInt get(ClientConnection production) {
     try {
       return OptionalInt.of(
           Math.toIntExact(

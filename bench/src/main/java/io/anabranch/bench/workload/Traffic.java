@@ -134,7 +134,7 @@ public final class Traffic implements AutoCloseable {
     }
   }
 
-  private void insert(Session session, Target target, long beside) throws SQLException {
+  private void insert(ClientConnection session, Target target, long beside) throws SQLException {
     Charge charge = Charge.of(Charge.accountOf(beside), target.ledger().newId());
     PreparedStatement insert = charge.bind(session.prepare(target.insert()));
     Ledger.Row row = target.ledger().row(Charge.key(charge.account(), charge.id()));
@@ -147,7 +147,7 @@ public final class Traffic implements AutoCloseable {
     }
   }
 
-  private void update(Session session, Target target, long... keys) throws SQLException {
+  private void update(ClientConnection session, Target target, long... keys) throws SQLException {
     PreparedStatement statement = session.prepare(target.update());
     RandomGenerator random = ThreadLocalRandom.current();
     List<Update> updates = new ArrayList<>();
@@ -184,7 +184,7 @@ public final class Traffic implements AutoCloseable {
   }
 
   /** Amounts only grow, so a read below what was acknowledged before it began is stale. */
-  private void read(Session session) throws SQLException {
+  private void read(ClientConnection session) throws SQLException {
     Target target = targets.getFirst();
     long key = key(target);
     long least =

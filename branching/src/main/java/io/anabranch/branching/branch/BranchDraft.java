@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * edits have it, so the statements of a migration share one build.
  */
 public final class BranchDraft {
-  private final Workbench bench;
+  private final ChangeContext context;
   private final Branch original;
   private long startPosition;
   private long cutId;
@@ -52,8 +52,8 @@ public final class BranchDraft {
   private @Nullable Hold hold;
   private Branch.@Nullable Pending pending;
 
-  public BranchDraft(Workbench bench, Branch branch) {
-    this.bench = bench;
+  public BranchDraft(ChangeContext context, Branch branch) {
+    this.context = context;
     original = branch;
     startPosition = branch.startPosition();
     cutId = branch.cutId();
@@ -67,13 +67,13 @@ public final class BranchDraft {
   }
 
   /** Returns a branch with the mirror's schema and no edits. It needs no tree to be built. */
-  public static Branch unedited(Workbench bench, Tables mirror) {
+  public static Branch unedited(ChangeContext context, Tables mirror) {
     SwitchPlan.Anchor anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE);
     Schema schema = Hidden.strip(mirror.schema());
     Base base =
-        bench.plan(bench.livePlanner(false), mirror, anchor, schema, Map.of()).orElseThrow();
+        context.plan(context.livePlanner(false), mirror, anchor, schema, Map.of()).orElseThrow();
     return new Branch(
-        0, 0, false, anchor, Overlay.create(bench.draft(), schema), base, null, null, null, null);
+        0, 0, false, anchor, Overlay.create(context.draft(), schema), base, null, null, null, null);
   }
 
   public void startAt(long cut, LogTail marker) {
@@ -102,7 +102,7 @@ public final class BranchDraft {
   }
 
   public void reset() {
-    overlay = Overlay.create(bench.draft(), overlay.rows().schema());
+    overlay = Overlay.create(context.draft(), overlay.rows().schema());
     if (pending != null) {
       beginSwitch(pending.change(), pending.anchor(), pending.defersBuild());
     }
@@ -118,7 +118,7 @@ public final class BranchDraft {
         new Branch.Pending(
             change,
             next,
-            overlay.shadow(bench.draft(), change),
+            overlay.shadow(context.draft(), change),
             null,
             false,
             Map.of(),
@@ -138,7 +138,7 @@ public final class BranchDraft {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
     overlay =
-        new Overlay(done.overlay().rows().promote(bench.draft()), done.overlay().hidden(), null)
+        new Overlay(done.overlay().rows().promote(context.draft()), done.overlay().hidden(), null)
             .with(overlay.backfills().across(done.change(), anchor.edits(), done.anchor().edits()));
     anchor = done.anchor();
     fed = done.live() ? base : null;
@@ -207,7 +207,7 @@ public final class BranchDraft {
   }
 
   private Optional<Base> planLive(Tables mirror, Map<TableId, BaseTable> kept) {
-    return bench.plan(bench.livePlanner(keepsRows), mirror, anchor, overlay.rows().schema(), kept);
+    return context.plan(context.livePlanner(keepsRows), mirror, anchor, overlay.rows().schema(), kept);
   }
 
   /** A switch under way must always have rows to build from: live ones, or else a hold's. */
@@ -215,7 +215,7 @@ public final class BranchDraft {
     long version = mirror.schema().version();
     return pending == null
         || version < pending.anchor().productionVersion()
-        || bench
+        || context
             .history()
             .mappings(version, pending.anchor(), pending.overlay().rows().schema())
             .isPresent();
@@ -226,7 +226,7 @@ public final class BranchDraft {
     Map<TableId, BaseTable> tables = new HashMap<>(planned.tables());
     for (TableChange table : change.tables()) {
       BaseTable wanted = tables.get(table.id());
-      if (wanted != null && !bench.complete().containsAll(wanted.placement().trees())) {
+      if (wanted != null && !context.complete().containsAll(wanted.placement().trees())) {
         Optional<BaseTable> carried =
             table instanceof TableChange.Altered altered
                 ? carry(base.tables().get(table.id()), change, altered, shadows, mirror)
@@ -255,7 +255,7 @@ public final class BranchDraft {
     Optional<BaseTable> inPlace =
         production.rows().equals(present.sourceRows()) && !change.rows().isIdentity()
             ? Repointing.inPlace(
-                bench,
+                context,
                 overlay.rows().schema().table(change.id()),
                 built.orElse(present),
                 swap,
@@ -263,7 +263,7 @@ public final class BranchDraft {
                 production)
             : Optional.empty();
     return inPlace.or(() ->
-        built.flatMap(table -> Repointing.across(bench, table, swap, change, production.rows())));
+        built.flatMap(table -> Repointing.across(context, table, swap, change, production.rows())));
   }
 
   /**
@@ -276,7 +276,7 @@ public final class BranchDraft {
         : table
             .target()
             .filter(target ->
-                Sets.union(bench.complete(), shadows).containsAll(target.placement().trees()))
+                Sets.union(context.complete(), shadows).containsAll(target.placement().trees()))
             .orElse(null);
   }
 
@@ -289,7 +289,7 @@ public final class BranchDraft {
     Base catchUp = null;
     if (fed == null) {
       Base planned = planLive(mirror, Map.of()).orElse(null);
-      if (planned != null && bench.complete().containsAll(planned.trees())) {
+      if (planned != null && context.complete().containsAll(planned.trees())) {
         fed = planned;
       } else if (!paused) {
         catchUp = planned;
@@ -301,14 +301,14 @@ public final class BranchDraft {
     Branch.Pending planned =
         pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold()));
     if (fed != null) {
-      fed = withTargets(fed, bench.livePlanner(keepsRows), planned);
+      fed = withTargets(fed, context.livePlanner(keepsRows), planned);
     }
     if (hold != null) {
       // A hold that ends by itself is not worth a build.
       hold =
           hold.withBase(
               paused || (fed == null && catchUp == null)
-                  ? withTargets(hold.base(), hold.planner(bench.draft(), keepsRows), planned)
+                  ? withTargets(hold.base(), hold.planner(context.draft(), keepsRows), planned)
                   : withoutTargets(hold.base()));
     }
     Branch next =
@@ -323,7 +323,7 @@ public final class BranchDraft {
             catchUp,
             planned,
             keepsRows ? true : null);
-    HiddenKeys.carryOver(bench, original, next);
+    HiddenKeys.carryOver(context, original, next);
     return next;
   }
 
@@ -345,7 +345,7 @@ public final class BranchDraft {
         change == null || change.base() == null ? null : change.base().tables().get(table.id());
     return next != null
         && !next.mapping().equals(interim.mapping())
-        && !Sets.union(bench.complete(), original.base().trees())
+        && !Sets.union(context.complete(), original.base().trees())
             .containsAll(next.placement().trees());
   }
 
@@ -360,11 +360,11 @@ public final class BranchDraft {
     Optional<Base> held = Optional.empty();
     if (mirror.schema().version() >= change.anchor().productionVersion()) {
       if (!staysHeld) {
-        live = plan(change, bench.livePlanner(keepsRows), mirror, fed, true);
+        live = plan(change, context.livePlanner(keepsRows), mirror, fed, true);
       }
       if (live.isEmpty() && hold != null) {
         held =
-            plan(change, hold.planner(bench.draft(), keepsRows), hold.mirror(), hold.base(), false);
+            plan(change, hold.planner(context.draft(), keepsRows), hold.mirror(), hold.base(), false);
       }
     }
     Base next = live.orElse(held.orElse(null));
@@ -375,7 +375,7 @@ public final class BranchDraft {
         change.overlay(),
         next,
         live.isPresent(),
-        next == null ? Map.of() : HiddenKeys.newKeys(bench.history(), present, next),
+        next == null ? Map.of() : HiddenKeys.newKeys(context.history(), present, next),
         change.defersBuild());
   }
 
@@ -387,7 +387,7 @@ public final class BranchDraft {
       boolean live) {
     Schema schema = change.overlay().rows().schema();
     Map<TableId, BaseTable> kept = keptBy(change, present);
-    Optional<Base> built = bench.plan(planner, production, change.anchor(), schema, kept);
+    Optional<Base> built = context.plan(planner, production, change.anchor(), schema, kept);
     if (!Boolean.TRUE.equals(change.defersBuild())) {
       return built;
     }
@@ -432,14 +432,14 @@ public final class BranchDraft {
    * Freezes what the branch reads, and all of production's rows, so that it can still be altered.
    */
   private void hold(LogTail at, Tables mirror) {
-    hold(new FreezeId(bench.draft().newId()), at, mirror);
+    hold(new FreezeId(context.draft().newId()), at, mirror);
   }
 
   private void hold(FreezeId freeze, LogTail at, Tables mirror) {
     Base base = Objects.requireNonNull(fed);
     Set<TreeId> trees = base.trees();
     mirror.placements().values().forEach(placement -> trees.add(placement.rows()));
-    Map<TreeId, TreeDef> forest = bench.store().forest().trees();
+    Map<TreeId, TreeDef> forest = context.store().forest().trees();
     Map<TreeId, TreeDef> frozen =
         trees.stream()
             .filter(forest::containsKey)

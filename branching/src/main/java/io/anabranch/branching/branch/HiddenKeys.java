@@ -39,19 +39,19 @@ final class HiddenKeys {
     return mappings;
   }
 
-  static void carryOver(Workbench bench, Branch before, Branch after) {
-    newKeys(bench.history(), before.base(), after.base())
+  static void carryOver(ChangeContext context, Branch before, Branch after) {
+    newKeys(context.history(), before.base(), after.base())
         .forEach((table, mapping) -> {
           TreeId hidden = after.overlay().hidden().get(table);
           if (hidden != null) {
             // Both cursors are opened before the first write, so both give the old keys.
-            try (RowCursor keys = bench.store().tree(hidden, null).scan(KeyRange.ALL, false);
-                RowCursor translated = translating(before, table, mapping, bench.store())) {
+            try (RowCursor keys = context.store().tree(hidden, null).scan(KeyRange.ALL, false);
+                RowCursor translated = translating(before, table, mapping, context.store())) {
               while (keys.next()) {
-                bench.batch().write(hidden, keys.key(), keys.value(), null);
+                context.batch().write(hidden, keys.key(), keys.value(), null);
               }
               while (translated.next()) {
-                Branch.hide(bench.batch(), hidden, translated.value());
+                Branch.hide(context.batch(), hidden, translated.value());
               }
             }
           }

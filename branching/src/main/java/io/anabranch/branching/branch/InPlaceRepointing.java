@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * an index that is shared with production still has its entry.
  */
 final class InPlaceRepointing {
-  private final Workbench bench;
+  private final ChangeContext context;
   private final TableChange.Altered change;
   private final Placement production;
   private final RowMapping.Inverse back;
@@ -40,8 +40,8 @@ final class InPlaceRepointing {
 
   /** Takes production's trees as they are after the swap. */
   InPlaceRepointing(
-      Workbench bench, TableChange.Altered change, Placement production, RowMapping.Inverse back) {
-    this.bench = bench;
+      ChangeContext context, TableChange.Altered change, Placement production, RowMapping.Inverse back) {
+    this.context = context;
     this.change = change;
     this.production = production;
     this.back = back;
@@ -70,7 +70,7 @@ final class InPlaceRepointing {
         redefined.put(tree, definition.get());
       }
     }
-    redefined.forEach(bench.draft()::define);
+    redefined.forEach(context.draft()::define);
     List<Placement.Guard> guards = new ArrayList<>(placement.guards());
     guards.addAll(newGuards(table, read));
     return Optional.of(
@@ -85,7 +85,7 @@ final class InPlaceRepointing {
 
   /** Production adopts a branch's index on a new column, whose values it then writes. */
   private boolean readsNewColumn(TreeId tree) {
-    return bench.draft().definition(tree) instanceof TreeDef.Entries index
+    return context.draft().definition(tree) instanceof TreeDef.Entries index
         && Stream.concat(
                 index.parts().stream().map(Index.Part::value), Stream.ofNullable(index.predicate()))
             .flatMap(expr -> Exprs.columns(expr).stream())
@@ -95,7 +95,7 @@ final class InPlaceRepointing {
   /** In a unique index, a row that is set aside could make another one a duplicate. */
   private Optional<TreeDef> overNewRows(TreeId tree, boolean setsRowsAside) {
     TreeId rows = production.rows();
-    return switch (bench.store().forest().trees().get(tree)) {
+    return switch (context.store().forest().trees().get(tree)) {
       case TreeDef.Rule rule when rule.source().equals(rows) ->
           Optional.of(new TreeDef.Rule(rows, null, undone(rule.condition())));
       case TreeDef.Entries index
@@ -122,8 +122,8 @@ final class InPlaceRepointing {
   private List<Placement.Guard> newGuards(Table table, Set<ColumnId> read) {
     Placer placer =
         new Placer(rule -> {
-          TreeId tree = bench.draft().derive(rule);
-          bench.batch().vouchEmpty(tree);
+          TreeId tree = context.draft().derive(rule);
+          context.batch().vouchEmpty(tree);
           return tree;
         });
     Stream<Expr> values =

@@ -34,7 +34,7 @@ final class Repointing {
    * Returns the table as it follows production's new rows, unless its trees would then be wrong.
    */
   static Optional<BaseTable> across(
-      Workbench bench,
+      ChangeContext context,
       BaseTable table,
       SchemaChange swap,
       TableChange.Altered change,
@@ -59,7 +59,7 @@ final class Repointing {
           new BaseTable(change.after(), newRoot, mapping, table.projection(), placement));
     }
     RowMapping stored =
-        bench.store().forest().trees().get(placement.rows()) instanceof TreeDef.Rows rows
+        context.store().forest().trees().get(placement.rows()) instanceof TreeDef.Rows rows
             ? rows.mapping()
             : RowMapping.identity(change.before().layout());
     Optional<RowMapping.Inverse> inverse =
@@ -70,7 +70,7 @@ final class Repointing {
                 table.projection() == null
                     || read(table.mapping()).containsAll(fallible(back.rows())));
     return inverse.map(back -> {
-      bench
+      context
           .draft()
           .define(placement.rows(), new TreeDef.Rows(newRoot, null, back.rows().then(stored)));
       return new BaseTable(
@@ -89,7 +89,7 @@ final class Repointing {
    * @param production production's trees after the swap
    */
   static Optional<BaseTable> inPlace(
-      Workbench bench,
+      ChangeContext context,
       Table table,
       BaseTable base,
       SchemaChange swap,
@@ -105,7 +105,7 @@ final class Repointing {
       return Optional.empty();
     }
     return swap.inverseOf(change)
-        .flatMap(back -> new InPlaceRepointing(bench, change, production, back).carry(table, base));
+        .flatMap(back -> new InPlaceRepointing(context, change, production, back).carry(table, base));
   }
 
   /** A constraint that production stops enforcing needs a guard that the branch does not have. */

@@ -345,7 +345,7 @@ public final class MirrorMachine {
         && (branch == null
             || branch.hold() != null
             || branch.anchor().productionVersion() != mirror.schema().version())) {
-      branch = BranchDraft.unedited(reshaping.bench(), mirror);
+      branch = BranchDraft.unedited(reshaping.context(), mirror);
     }
     reshaping.edit(
         new BranchEntry(entry.id(), entry.name(), entry.step(), null, branch),

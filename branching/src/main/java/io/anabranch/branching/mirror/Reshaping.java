@@ -2,7 +2,7 @@ package io.anabranch.branching.mirror;
 
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
-import io.anabranch.branching.branch.Workbench;
+import io.anabranch.branching.branch.ChangeContext;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Reshaping {
   private final MirrorData data;
   private final Batch batch;
-  private final Workbench bench;
+  private final ChangeContext context;
   private @Nullable ProductionTables tables;
   private MirrorState.@Nullable Seed seed;
 
@@ -38,8 +38,8 @@ final class Reshaping {
         .map(Branch::fed)
         .filter(Objects::nonNull)
         .forEach(base -> complete.addAll(base.trees()));
-    bench =
-        new Workbench(
+    context =
+        new ChangeContext(
             batch,
             data.store(),
             new ForestDraft(data.store().forest(), data.mirror().nextId()),
@@ -48,18 +48,18 @@ final class Reshaping {
     setTables(tables);
   }
 
-  Workbench bench() {
-    return bench;
+  ChangeContext context() {
+    return context;
   }
 
   ForestDraft draft() {
-    return bench.draft();
+    return context.draft();
   }
 
   void setTables(@Nullable ProductionTables next) {
     tables = next;
     if (next != null) {
-      bench.complete().addAll(next.current().trees());
+      context.complete().addAll(next.current().trees());
     }
   }
 
@@ -74,7 +74,7 @@ final class Reshaping {
       data.put(batch, entry);
       return;
     }
-    BranchDraft next = new BranchDraft(bench, branch);
+    BranchDraft next = new BranchDraft(context, branch);
     change.accept(next);
     Branch changed = next.finish(Objects.requireNonNull(tables).current(), data.isWhole(tables));
     data.put(batch, entry.with(changed));

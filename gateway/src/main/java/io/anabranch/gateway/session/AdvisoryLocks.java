@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -26,10 +27,10 @@ public final class AdvisoryLocks {
   private record Held(Transaction transaction, int times) {}
 
   private final Session session;
-  private final io.anabranch.protocol.client.Session shards;
+  private final ShardSession shards;
   private final Map<List<Object>, Held> held = new HashMap<>();
 
-  AdvisoryLocks(Session session, io.anabranch.protocol.client.Session shards) {
+  AdvisoryLocks(Session session, ShardSession shards) {
     this.session = session;
     this.shards = shards;
   }

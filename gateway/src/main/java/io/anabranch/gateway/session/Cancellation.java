@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -14,7 +15,7 @@ public final class Cancellation {
   private static final int CHECKS_PER_TURN = 128;
 
   private int checks;
-  private final io.anabranch.protocol.client.Session shards;
+  private final ShardSession shards;
   private final Scheduler scheduler;
   private boolean running;
   private long timedStatements;
@@ -22,7 +23,7 @@ public final class Cancellation {
   private @Nullable CompletableFuture<Void> pause;
   private volatile @Nullable String reason;
 
-  Cancellation(io.anabranch.protocol.client.Session shards, Scheduler scheduler) {
+  Cancellation(ShardSession shards, Scheduler scheduler) {
     this.shards = shards;
     this.scheduler = scheduler;
   }

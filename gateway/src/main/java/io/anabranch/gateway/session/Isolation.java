@@ -1,11 +1,12 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.client.ReadPoint;
-import io.anabranch.protocol.client.Session.Snapshot;
+import io.anabranch.protocol.client.ShardSession.Snapshot;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,11 @@ public final class Isolation {
   static final String REPEATABLE_READ = "repeatable read";
 
   private final Session session;
-  private final io.anabranch.protocol.client.Session shards;
+  private final ShardSession shards;
   private boolean queried;
   private @Nullable Snapshot snapshot;
 
-  Isolation(Session session, io.anabranch.protocol.client.Session shards) {
+  Isolation(Session session, ShardSession shards) {
     this.session = session;
     this.shards = shards;
   }

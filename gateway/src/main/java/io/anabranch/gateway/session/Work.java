@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
@@ -62,7 +63,7 @@ public final class Work {
   private static final int NO_MARK = -1;
 
   private final Session session;
-  private final io.anabranch.protocol.client.Session shards;
+  private final ShardSession shards;
   private final Settings initial;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final PendingDdl ddl;
@@ -81,7 +82,7 @@ public final class Work {
 
   private Settings current;
 
-  Work(Session session, io.anabranch.protocol.client.Session shards, Settings initial) {
+  Work(Session session, ShardSession shards, Settings initial) {
     this.session = session;
     this.ddl = new PendingDdl(session);
     this.shards = shards;

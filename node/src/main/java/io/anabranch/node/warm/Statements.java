@@ -11,7 +11,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.client.DatabaseClient;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -34,7 +34,7 @@ final class Statements {
   private static final List<Type> PARAMETERS = List.of(Type.BIGINT);
 
   private final DatabaseClient database;
-  private final Session session;
+  private final ShardSession session;
   private final Table table;
   private final RowCodec codec;
   private final Plan insert;

@@ -123,7 +123,7 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void repeat(Rehearsal rehearsal, List<RaftGroup<?>> replicas, long start) {
+  private void repeat(LeaderRehearsal rehearsal, List<RaftGroup<?>> replicas, long start) {
     int rounds = 0;
     boolean warm = false;
     while (!warm && scheduler.nanos() - start < LONGEST.toNanos()) {
@@ -145,12 +145,12 @@ public final class WarmUp implements AutoCloseable {
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-  private CompletableFuture<?> rehearse(int priority, Consumer<Rehearsal> play) {
+  private CompletableFuture<?> rehearse(int priority, Consumer<LeaderRehearsal> play) {
     return CompletableFuture.runAsync(
         () -> {
           Failpoints.ignoreThisThread();
           try (var stage = new Stage(folder)) {
-            play.accept(new Rehearsal(stage));
+            play.accept(new LeaderRehearsal(stage));
           } catch (IOException | RuntimeException e) {
             LOG.warn("Could not rehearse leading a shard", e);
           }

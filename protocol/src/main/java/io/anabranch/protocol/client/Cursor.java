@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * empty pages by itself, so that all shards scan at once whichever one is being read.
  */
 final class Cursor {
-  private final Session session;
+  private final ShardSession session;
   private final ClusterClient cluster;
   private final int shard;
   private final Step step;
@@ -29,7 +29,7 @@ final class Cursor {
   private @Nullable NodeId openAt;
   private boolean closed;
 
-  Cursor(Session session, int shard, Query query) {
+  Cursor(ShardSession session, int shard, Query query) {
     this.session = session;
     this.cluster = session.cluster();
     this.shard = shard;

@@ -55,8 +55,8 @@ public final class DatabaseClient {
         .first();
   }
 
-  public Session session() {
-    return new Session(cluster, this);
+  public ShardSession session() {
+    return new ShardSession(cluster, this);
   }
 
   /** Returns the page that a finished statement gave, or throws what it gave instead. */

@@ -74,7 +74,7 @@ public final class Transaction {
     }
   }
 
-  private final Session session;
+  private final ShardSession session;
   private final ClusterClient cluster;
   private final TransactionId id;
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
@@ -92,7 +92,7 @@ public final class Transaction {
 
   private boolean ended;
 
-  Transaction(Session session) {
+  Transaction(ShardSession session) {
     this.session = session;
     this.cluster = session.cluster();
     this.id = cluster.slots().take();

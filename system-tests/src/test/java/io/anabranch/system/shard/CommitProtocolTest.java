@@ -13,7 +13,7 @@ import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.ReadPosition;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.Result;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
@@ -51,7 +51,7 @@ class CommitProtocolTest extends ShardsTest {
     NodeId old = shards.leader(0);
     shards.lose((from, to) -> from.equals(old) && to.equals(Shards.GATEWAY));
     var update = shards.spawn(() -> t.set(0, 1, "v", "v + 1").rows(session));
-    Session other = shards.gateway(new NodeId("other")).database(Shards.DATABASE).session();
+    ShardSession other = shards.gateway(new NodeId("other")).database(Shards.DATABASE).session();
     shards.until(() -> t.get(0, 1).rows(other).equals(List.of("1|11")));
     shards.isolate(old);
 
@@ -62,7 +62,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aStatementThatArrivesAfterItsTransactionHasEndedIsRefused() {
     var sent = new AtomicReference<Execute>();
-    Session watched = watching(Execute.class, sent::set);
+    ShardSession watched = watching(Execute.class, sent::set);
     Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
     for (Consumer<Transaction> end :
         List.<Consumer<Transaction>>of(Transaction::commit, Transaction::rollback)) {
@@ -137,7 +137,7 @@ class CommitProtocolTest extends ShardsTest {
     shards.scheduler.sleep(Duration.ofMillis(300));
     shards.heal();
 
-    Session other = shards.session();
+    ShardSession other = shards.session();
     other.lockTimeout(Duration.ofSeconds(20));
     assertThat(t.set(0, 2, "v", "v + 1").rows(other)).containsExactly("21");
     transaction.commit();
@@ -164,7 +164,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void aNewGatewaysFirstWriteCarriesARecentIndexSoThatItCanBeRepeated() {
     var sent = new AtomicReference<Autocommit>();
-    Session fresh = watching(Autocommit.class, request -> sent.compareAndSet(null, request));
+    ShardSession fresh = watching(Autocommit.class, request -> sent.compareAndSet(null, request));
     long before =
         shards
             .router(new NodeId("other"), NodeKind.PRODUCTION_GATEWAY)
@@ -183,7 +183,7 @@ class CommitProtocolTest extends ShardsTest {
         IntStream.range(0, 8)
             .mapToObj(_ ->
                 shards.spawn(() -> {
-                  Session own = shards.session();
+                  ShardSession own = shards.session();
                   List<String> seen = new ArrayList<>();
                   while (!stop.get()) {
                     seen.addAll(t.set(0, 1, "v", "v + 1").rows(own));
@@ -274,7 +274,7 @@ class CommitProtocolTest extends ShardsTest {
 
   @Test
   void aCutHoldsAnAcknowledgedCommitThatNobodyHasConcluded() {
-    Session silent = acknowledgeAndFallSilent();
+    ShardSession silent = acknowledgeAndFallSilent();
     var cutId = new AtomicLong();
     var marks = new AtomicReference<List<CutRequests.Marked>>();
     shards.until(() -> {
@@ -294,7 +294,7 @@ class CommitProtocolTest extends ShardsTest {
 
   @Test
   void aRowThatAnAcknowledgedCommitOnlyLockedIsNotReportedAsLocked() {
-    Session silent = fallingSilentOnceVoted();
+    ShardSession silent = fallingSilentOnceVoted();
     Transaction transaction = incrementBoth(silent);
     t.lock(0, 2).count(transaction);
     transaction.commit();
@@ -503,7 +503,7 @@ class CommitProtocolTest extends ShardsTest {
         IntStream.rangeClosed(1, 2)
             .mapToObj(id ->
                 shards.spawn(() -> {
-                  Session own = shards.session();
+                  ShardSession own = shards.session();
                   List<SortedMap<Integer, Long>> commits = new ArrayList<>();
                   while (!stop.get()) {
                     Transaction transaction = own.begin();
@@ -553,7 +553,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void theBranchClusterCannotWrite() {
     for (NodeKind kind : List.of(NodeKind.BRANCH_GATEWAY, NodeKind.BRANCH_SHARD)) {
-      Session outsider =
+      ShardSession outsider =
           new ClusterClient(shards.router(new NodeId(kind.name()), kind), shards.scheduler)
               .database(Shards.DATABASE)
               .session();
@@ -563,7 +563,7 @@ class CommitProtocolTest extends ShardsTest {
     assertThat(t.get(0, 1).rows(session)).containsExactly("1|10");
   }
 
-  private Transaction incrementBoth(Session own) {
+  private Transaction incrementBoth(ShardSession own) {
     Transaction transaction = own.begin();
     t.set(0, 1, "v", "v + 1").count(transaction);
     t.set(1, 1, "v", "v + 1").count(transaction);
@@ -596,7 +596,7 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   /** Returns a session whose gateway is cut off between a commit's votes and its conclusion. */
-  private Session fallingSilentOnceVoted() {
+  private ShardSession fallingSilentOnceVoted() {
     Failpoints.listen(name -> {
       if (name.equals("commit.voted")) {
         shards.isolate(SILENT);
@@ -605,8 +605,8 @@ class CommitProtocolTest extends ShardsTest {
     return shards.gateway(SILENT).database(Shards.DATABASE).session();
   }
 
-  private Session acknowledgeAndFallSilent() {
-    Session silent = fallingSilentOnceVoted();
+  private ShardSession acknowledgeAndFallSilent() {
+    ShardSession silent = fallingSilentOnceVoted();
     incrementBoth(silent).commit();
     return silent;
   }
@@ -618,7 +618,7 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   /** Returns a session whose requests of one type are shown to a watcher as they are sent. */
-  private <R> Session watching(Class<R> type, Consumer<R> watcher) {
+  private <R> ShardSession watching(Class<R> type, Consumer<R> watcher) {
     return shards
         .watchedGateway(
             new NodeId("watched"),

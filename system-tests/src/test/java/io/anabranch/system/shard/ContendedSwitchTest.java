@@ -7,7 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.RejectedRowException;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import java.util.EnumSet;
@@ -68,7 +68,7 @@ class ContendedSwitchTest extends ShardsTest {
   }
 
   private long write(RandomGenerator random) {
-    Session own = shards.session();
+    ShardSession own = shards.session();
     long commits = 0;
     while (!stop.get()) {
       Transaction transaction = own.begin();

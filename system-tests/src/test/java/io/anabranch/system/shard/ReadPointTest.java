@@ -6,7 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Query;
@@ -23,7 +23,7 @@ class ReadPointTest extends ShardsTest {
 
   @Test
   void aSnapshotOutlivesItsLeadersAndASwapAndBindsTheNextLeaders() {
-    Session other = sessionOn("other");
+    ShardSession other = sessionOn("other");
     try (ReadPoint point = session.snapshot().point()) {
       shards.loseLeader(0);
       shards.changeLeader(1);
@@ -39,7 +39,7 @@ class ReadPointTest extends ShardsTest {
 
   @Test
   void aShardThatIsReadLateShowsNoCommitWithoutItsConnectionsEarlierOne() {
-    Session other = sessionOn("other");
+    ShardSession other = sessionOn("other");
     try (ReadPoint point = session.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
       assertThat(scan(session, 0, point)).isEqualTo(AT_FIRST);
       t.set(0, 1, "v", "11").count(other);
@@ -62,9 +62,9 @@ class ReadPointTest extends ShardsTest {
 
   @Test
   void aQueryWhoseInstantIsLostChoosesAnother() {
-    Session other = sessionOn("other");
+    ShardSession other = sessionOn("other");
     var first = new AtomicBoolean(true);
-    Session reader =
+    ShardSession reader =
         shards
             .watchedGateway(
                 new NodeId("reader"),
@@ -86,7 +86,7 @@ class ReadPointTest extends ShardsTest {
   @Test
   void aStatementOnOneShardAsksForNoStampHoweverOftenItReads() {
     var sent = new CopyOnWriteArrayList<Object>();
-    Session reader =
+    ShardSession reader =
         shards.watchedGateway(new NodeId("reader"), sent::add).database(Shards.DATABASE).session();
     t.scan(0).rows(reader);
     try (ReadPoint point = reader.readPoint(shards.schema().version(), Set.of(0), false)) {
@@ -125,11 +125,11 @@ class ReadPointTest extends ShardsTest {
     shards.replicas(shard).forEach(shards::start);
   }
 
-  private Session sessionOn(String gateway) {
+  private ShardSession sessionOn(String gateway) {
     return shards.gateway(new NodeId(gateway)).database(Shards.DATABASE).session();
   }
 
-  private List<String> scan(Session reader, int shard, ReadPoint point) {
+  private List<String> scan(ShardSession reader, int shard, ReadPoint point) {
     return TestTable.text(reader.execute(t.scan(shard).plan(), t.scan(shard).shards(), point));
   }
 }

@@ -7,7 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import java.time.Duration;
 import java.util.List;
@@ -33,7 +33,7 @@ class SavedTransactionsTest extends ShardsTest {
       shards.changeLeader(shard);
     }
 
-    Session other = shards.session();
+    ShardSession other = shards.session();
     assertThat(stateOf(() -> t.lock(1, 2).count(other))).isEqualTo(SqlState.LOCK_NOT_AVAILABLE);
     assertThat(t.scan(0).rows(other)).containsExactly("1|10", "2|20");
     assertThat(t.scan(0).rows(transaction)).containsExactly("1|11", "2|0");
@@ -163,7 +163,7 @@ class SavedTransactionsTest extends ShardsTest {
   }
 
   private int incrementUntil(AtomicBoolean stop, int id) {
-    Session own = shards.session();
+    ShardSession own = shards.session();
     int commits = 0;
     for (; !stop.get(); commits++) {
       Transaction transaction = own.begin();

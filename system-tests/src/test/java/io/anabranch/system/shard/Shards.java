@@ -23,7 +23,7 @@ import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.protocol.client.ClusterClient;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.ShardConfig;
@@ -109,7 +109,7 @@ final class Shards implements AutoCloseable {
     return new Router(network.join(id, kind), scheduler, replicas);
   }
 
-  Session session() {
+  ShardSession session() {
     return client.database(DATABASE).session();
   }
 

@@ -10,7 +10,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.RejectedRowException;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.shard.term.PeerRequests;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class ShardsTest {
   @TempDir Path folder;
   Shards shards;
-  Session session;
+  ShardSession session;
   TestTable t;
 
   @BeforeEach

@@ -11,7 +11,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.Result;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import java.io.File;
@@ -245,7 +245,7 @@ class SwitchProtocolTest extends ShardsTest {
         IntStream.range(0, 8)
             .mapToObj(writer ->
                 shards.spawn(() -> {
-                  Session own = shards.session();
+                  ShardSession own = shards.session();
                   int shard = writer % Shards.COUNT;
                   int rounds = 0;
                   for (; !stop.get(); rounds++) {
@@ -302,7 +302,7 @@ class SwitchProtocolTest extends ShardsTest {
     var stop = new AtomicBoolean();
     CompletableFuture<Integer> mover =
         shards.spawn(() -> {
-          Session own = shards.session();
+          ShardSession own = shards.session();
           int moved = 0;
           do {
             int id = rows - ++moved;
@@ -332,7 +332,7 @@ class SwitchProtocolTest extends ShardsTest {
     var stop = new AtomicBoolean();
     CompletableFuture<?> loader =
         shards.spawn(() -> {
-          Session own = shards.session();
+          ShardSession own = shards.session();
           while (!stop.get()) {
             var batch = rows(rows.get() + 1, rows.get() + 100);
             planned(table -> table.insertAll(0, batch).count(own));
@@ -401,7 +401,7 @@ class SwitchProtocolTest extends ShardsTest {
         shards.lose(acrossShards.or((from, _) -> from.equals(gateway)));
       }
     });
-    Session own = shards.gateway(gateway).database(Shards.DATABASE).session();
+    ShardSession own = shards.gateway(gateway).database(Shards.DATABASE).session();
     Transaction transaction = own.begin();
     Stream.of(statements).forEach(statement -> statement.count(transaction));
     shards.lose(acrossShards);

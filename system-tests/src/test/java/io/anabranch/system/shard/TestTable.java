@@ -11,7 +11,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Rows;
-import io.anabranch.protocol.client.Session;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 final class TestTable {
   /** A planned statement. */
   record Statement(Plan plan, Map<Integer, Arguments> shards) {
-    long count(Session session) {
+    long count(ShardSession session) {
       return session.execute(plan, shards).count();
     }
 
@@ -41,7 +41,7 @@ final class TestTable {
       return transaction.execute(plan, shards).count();
     }
 
-    List<String> rows(Session session) {
+    List<String> rows(ShardSession session) {
       return text(session.execute(plan, shards));
     }
 

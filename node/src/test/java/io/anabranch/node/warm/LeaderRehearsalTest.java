@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A node only logs a rehearsal's failure, so this is where one shows. */
 @Timeout(120)
-class RehearsalTest {
+class LeaderRehearsalTest {
   private final Set<String> reached = ConcurrentHashMap.newKeySet();
   @TempDir Path folder;
 
@@ -33,7 +33,7 @@ class RehearsalTest {
   @Test
   void goesThroughEveryStepOfALeader() throws IOException {
     try (var stage = new Stage(folder.resolve("stage"))) {
-      var rehearsal = new Rehearsal(stage);
+      var rehearsal = new LeaderRehearsal(stage);
       rehearsal.rareSteps();
       rehearsal.round();
     }

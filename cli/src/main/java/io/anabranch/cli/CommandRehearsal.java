@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * The training run for the launcher's class cache. It takes the short commands through their usual
  * paths, against a cluster file and a server of its own.
  */
-public final class Rehearsal {
+public final class CommandRehearsal {
   private static final String ANSWER =
       """
       {"url": "", "name": "", "branches": [], "nodes": [], "shards": [], "finished": true, "reached": true,
@@ -37,7 +37,7 @@ public final class Rehearsal {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
-  private Rehearsal() {}
+  private CommandRehearsal() {}
 
   public static void main(String[] arguments) throws IOException {
     var server = answering(HttpServer.create(ANY_PORT, 0));

@@ -50,8 +50,8 @@ import org.slf4j.LoggerFactory;
  * it. Left to the merge, compiling takes two processors for its first seconds, in which writes wait
  * and rows cost twice as much.
  */
-public final class Rehearsal implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+public final class BuildRehearsal implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BuildRehearsal.class);
   private static final int ROWS = 100_000;
 
   /** The JVM drops a method from its compiler's queue unless that method keeps running. */
@@ -75,7 +75,7 @@ public final class Rehearsal implements AutoCloseable {
   private boolean closed;
 
   /** Prepares a rehearsal in a folder, which closing deletes. Blocks. */
-  public Rehearsal(Path folder, Tuning tuning, Workers workers, Priority priority) {
+  public BuildRehearsal(Path folder, Tuning tuning, Workers workers, Priority priority) {
     rocks = new Rocks(folder.resolve("source"), tuning, Rocks.Use.COPY);
     runner = new TaskRunner(rocks, workers, () -> priority);
     buildFolder = BuildFolder.of(folder, workers);
@@ -230,7 +230,7 @@ public final class Rehearsal implements AutoCloseable {
   private static Build change() {
     List<Expr> values =
         Stream.concat(
-                IntStream.range(0, TYPES.size()).mapToObj(Rehearsal::column),
+                IntStream.range(0, TYPES.size()).mapToObj(BuildRehearsal::column),
                 Stream.of(
                     Typing.operator("/", List.of(column(2), Exprs.constant(Type.BIGINT, 3L)))))
             .toList();

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Plays the parts of a gateway, the catalog and a mirror, so that a stage runs a leader's code. */
-final class Rehearsal {
+final class LeaderRehearsal {
   private static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
   private static final String CHANGE =
       """
@@ -41,7 +41,7 @@ final class Rehearsal {
   private Statements statements;
   private long rounds;
 
-  Rehearsal(Stage stage) {
+  LeaderRehearsal(Stage stage) {
     this.stage = stage;
     database = stage.open();
     catalog = stage.join(NodeKind.CATALOG);

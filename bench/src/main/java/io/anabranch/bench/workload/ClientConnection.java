@@ -13,14 +13,14 @@ import org.slf4j.LoggerFactory;
 /**
  * One thread's connection and prepared statements. After it is closed, the next use connects again.
  */
-public final class Session implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+public final class ClientConnection implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
   private final Database database;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
   private volatile @Nullable Connection connection;
 
-  public Session(Database database) {
+  public ClientConnection(Database database) {
     this.database = database;
   }
 

@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RehearsalTest {
+class BuildRehearsalTest {
   @TempDir Path folder;
 
   @Test
@@ -35,7 +35,7 @@ class RehearsalTest {
             Folders::freeBytes);
     try (Tuning tuning = new Tuning(4 << 20, 16 << 20, false)) {
       assertThat(
-              new Rehearsal(folder.resolve("rehearsal"), tuning, workers, Priority.HOUSEKEEPING)
+              new BuildRehearsal(folder.resolve("rehearsal"), tuning, workers, Priority.HOUSEKEEPING)
                   .run())
           .isTrue();
     } finally {

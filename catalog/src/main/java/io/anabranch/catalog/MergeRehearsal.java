@@ -18,14 +18,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * Plans a throwaway edit and its merge. A process runs this code so seldom that it is always cold,
  * and the first ALTER and the first merge would each wait for its classes to be loaded and linked.
  */
-public final class Rehearsal {
+public final class MergeRehearsal {
   private static final String TABLE =
       "CREATE TABLE t (k bigint PRIMARY KEY, n int NOT NULL, v varchar(9)); CREATE INDEX i ON t (k, n)";
   private static final String EDIT =
       "DROP INDEX i; ALTER TABLE t ALTER n TYPE bigint, ADD g bigint GENERATED ALWAYS AS (n / 5) STORED;"
           + " CREATE INDEX j ON t (k, v)";
 
-  private Rehearsal() {}
+  private MergeRehearsal() {}
 
   public static void run() {
     var context = new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 0);

@@ -22,7 +22,7 @@ import java.util.Set;
  * @param store the state before the command
  * @param complete the trees that follow the mirror and were in use before the command
  */
-public record Workbench(
+public record ChangeContext(
     Batch batch, Store store, ForestDraft draft, History history, Set<TreeId> complete) {
   /** Plans a base over production's tables, keeping those of an earlier base that pass a test. */
   Optional<Base> plan(

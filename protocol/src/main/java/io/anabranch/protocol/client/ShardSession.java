@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A statement fails with {@link SqlException}, {@link StaleSchemaException} or {@link
  * RejectedRowException}. Unless the state is 40003, it has then changed nothing.
  */
-public final class Session {
+public final class ShardSession {
   /** How often a statement is run, if shards keep losing it with their leaders. */
   private static final int TRIES = 5;
 
@@ -55,7 +55,7 @@ public final class Session {
   private CompletableFuture<SortedMap<Integer, Long>> lastCommit =
       CompletableFuture.completedFuture(Collections.emptySortedMap());
 
-  Session(ClusterClient cluster, DatabaseClient database) {
+  ShardSession(ClusterClient cluster, DatabaseClient database) {
     this.cluster = cluster;
     this.database = database;
     this.cancellation = new Cancellation(cluster.router());
