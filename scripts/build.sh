@@ -38,7 +38,7 @@ build() {
   folder=$(mktemp -d "$builds/build.XXXXXX")
   touch "$folder/stamp"
   echo "Building Anabranch..." >&2
-  rm -rf "$root/cli/target/lib"
+  rm -rf "$root/cli/target/lib" "$root"/cli/target/anabranch-cli-*.jar
   if ! (cd "$root" && mvn -B -q -T1C -Dquick -Dmaven.test.skip -pl cli -am package) >"$log" 2>&1 </dev/null; then
     tail -n 30 "$log" >&2
     rm -rf "$folder"
