@@ -111,6 +111,7 @@ final class ComposedLife {
       }
       for (String name : names) {
         if (subject.rebasedItself(name)) {
+          assertThat(subject.olderRows(List.of("n"))).as("an older branch could not go on").isEmpty();
           rebase(name);
         }
       }

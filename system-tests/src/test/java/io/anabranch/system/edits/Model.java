@@ -297,6 +297,9 @@ final class Model implements AutoCloseable {
     steps.clear();
     if (control.rebasedItself(BRANCH)) {
       assertThat(isPaused()).as(control::story).isFalse();
+      assertThat(productionLog.subList(known, productionLog.size()))
+          .as(control::story)
+          .anyMatch(sql -> sql.matches(".*( TYPE | USING ).*"));
     } else if (isPaused()
         || productionLog.stream()
             .skip(known)
