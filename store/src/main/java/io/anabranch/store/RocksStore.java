@@ -9,8 +9,8 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
-import io.anabranch.store.build.Builder;
 import io.anabranch.store.build.BuildRehearsal;
+import io.anabranch.store.build.Builder;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
@@ -113,7 +113,8 @@ final class RocksStore implements Store, Ledger.Listener {
 
   private void rehearse(Priority priority) {
     if (storage.claimRehearsal()) {
-      var started = new BuildRehearsal(rehearsalFolder(), storage.tuning(), storage.workers(), priority);
+      var started =
+          new BuildRehearsal(rehearsalFolder(), storage.tuning(), storage.workers(), priority);
       rehearsal = started;
       started.start();
     }

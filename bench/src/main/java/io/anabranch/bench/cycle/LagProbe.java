@@ -3,11 +3,11 @@ package io.anabranch.bench.cycle;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import io.anabranch.bench.workload.Charge;
+import io.anabranch.bench.workload.ClientConnection;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
 import io.anabranch.bench.workload.LatencyLog;
 import io.anabranch.bench.workload.Pacer;
-import io.anabranch.bench.workload.ClientConnection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;

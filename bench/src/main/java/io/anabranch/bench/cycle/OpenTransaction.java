@@ -4,9 +4,9 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 
 import io.anabranch.bench.workload.Charge;
 import io.anabranch.bench.workload.Checker;
+import io.anabranch.bench.workload.ClientConnection;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.bench.workload.Dataset;
-import io.anabranch.bench.workload.ClientConnection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Duration;

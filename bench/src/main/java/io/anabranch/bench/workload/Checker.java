@@ -104,7 +104,8 @@ public final class Checker {
   }
 
   private static Result scan(
-      ClientConnection session, Ledger ledger, Dataset.Part accounts, boolean adopting) throws SQLException {
+      ClientConnection session, Ledger ledger, Dataset.Part accounts, boolean adopting)
+      throws SQLException {
     PreparedStatement query =
         session.prepare(
             "SELECT * FROM " + accounts.table() + " WHERE account_id >= ? AND account_id < ?");

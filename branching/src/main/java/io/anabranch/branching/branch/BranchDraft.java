@@ -207,7 +207,8 @@ public final class BranchDraft {
   }
 
   private Optional<Base> planLive(Tables mirror, Map<TableId, BaseTable> kept) {
-    return context.plan(context.livePlanner(keepsRows), mirror, anchor, overlay.rows().schema(), kept);
+    return context.plan(
+        context.livePlanner(keepsRows), mirror, anchor, overlay.rows().schema(), kept);
   }
 
   /** A switch under way must always have rows to build from: live ones, or else a hold's. */
@@ -364,7 +365,12 @@ public final class BranchDraft {
       }
       if (live.isEmpty() && hold != null) {
         held =
-            plan(change, hold.planner(context.draft(), keepsRows), hold.mirror(), hold.base(), false);
+            plan(
+                change,
+                hold.planner(context.draft(), keepsRows),
+                hold.mirror(),
+                hold.base(),
+                false);
       }
     }
     Base next = live.orElse(held.orElse(null));

@@ -40,7 +40,10 @@ final class InPlaceRepointing {
 
   /** Takes production's trees as they are after the swap. */
   InPlaceRepointing(
-      ChangeContext context, TableChange.Altered change, Placement production, RowMapping.Inverse back) {
+      ChangeContext context,
+      TableChange.Altered change,
+      Placement production,
+      RowMapping.Inverse back) {
     this.context = context;
     this.change = change;
     this.production = production;

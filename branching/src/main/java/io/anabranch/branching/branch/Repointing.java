@@ -105,7 +105,8 @@ final class Repointing {
       return Optional.empty();
     }
     return swap.inverseOf(change)
-        .flatMap(back -> new InPlaceRepointing(context, change, production, back).carry(table, base));
+        .flatMap(
+            back -> new InPlaceRepointing(context, change, production, back).carry(table, base));
   }
 
   /** A constraint that production stops enforcing needs a guard that the branch does not have. */

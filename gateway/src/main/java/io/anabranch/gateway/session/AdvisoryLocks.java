@@ -1,11 +1,11 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.wire.FatalException;
 import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;

@@ -1,11 +1,11 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.ShardSession.Snapshot;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
@@ -10,6 +9,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.sql.Arguments;

@@ -35,7 +35,8 @@ class BuildRehearsalTest {
             Folders::freeBytes);
     try (Tuning tuning = new Tuning(4 << 20, 16 << 20, false)) {
       assertThat(
-              new BuildRehearsal(folder.resolve("rehearsal"), tuning, workers, Priority.HOUSEKEEPING)
+              new BuildRehearsal(
+                      folder.resolve("rehearsal"), tuning, workers, Priority.HOUSEKEEPING)
                   .run())
           .isTrue();
     } finally {

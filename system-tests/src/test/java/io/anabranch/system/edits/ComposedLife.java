@@ -111,7 +111,9 @@ final class ComposedLife {
       }
       for (String name : names) {
         if (subject.rebasedItself(name)) {
-          assertThat(subject.olderRows(List.of("n"))).as("an older branch could not go on").isEmpty();
+          assertThat(subject.olderRows(List.of("n")))
+              .as("an older branch could not go on")
+              .isEmpty();
           rebase(name);
         }
       }
