@@ -49,7 +49,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Decision |
 | --- | --- |
 | [commits](commits.md) | A commit is applied once, on all shards or none |
-| [one-round-commits](one-round-commits.md) | All shards vote at once, and a hot row is held for no Raft round |
+| [one-round-commits](one-round-commits.md) | All shards vote at once, the acknowledgement waits for positions, and a hot row is held for no Raft round |
 | [large-commits](large-commits.md) | A large transaction is staged, committed and drained |
 | [one-instant](one-instant.md) | Logical stamps let a query read all shards at one instant |
 | [hot-rows](hot-rows.md) | A lock passes on before its commit is applied |

@@ -1,4 +1,4 @@
-# A commit across shards in one round, and hot rows held for none
+# A commit across shards is decided in one round, and acknowledged after two
 
 ## The problem
 
@@ -33,7 +33,7 @@ Four things followed from having no decision record.
 - **A vote stores its stamp.** The gateway must know the commit's stamp when it acknowledges, or the connection's next commit could get a lower one.
 - **A cut holds votes.** If it also waited for every prepared transaction, one that was prepared here and held there would void it. So a shard asks, and
   excuses a transaction whose vote another shard holds for the same cut.
-- **An acknowledged commit still has locks.** `NOWAIT` and `pg_try_advisory_xact_lock` would trip over a connection's own last commit, so they wait for a prepared holder.
+- **A commit that is decided still has locks.** `NOWAIT` and `pg_try_advisory_xact_lock` wait for a prepared holder. This mattered most while we acknowledged at the votes.
 
 A swap does not wait for prepared transactions, since it translates them. The steps before it do, for up to 1 s, so that a misfit that was just mended does not cost an attempt.
 A record of the last release names one decider, which is the case of one other shard that never prepares, so it needs no code of its own.
@@ -42,13 +42,28 @@ Shards no longer call each other to commit. That removed `PairCommit`, the shard
 
 **The price** is in availability. A transaction is in doubt while *any* of its shards is silent about its vote, where it used to depend on one. Each shard also logs two entries, so a transfer takes four for three.
 
+## Why the acknowledgement takes a second round
+
+We first acknowledged at the votes. The fault checker then found two commits of one shard out of order, once in about 45,000 writes and with no fault: one began 2.2 ms after
+the other was acknowledged, and got the lower position. A shard gives the position when it logs the outcome, and nothing held later commits back. A live branch between the two positions shows a state that
+production never did. We had checked reads, cuts and positions for *covering* an acknowledged commit, and not their order. The simulation does not check that order either.
+
+| option | verdict |
+| --- | --- |
+| A shard logs no commit ahead of a transaction that was prepared when it arrived | Every write waits for others' rounds, and one transaction in doubt stops the shard. |
+| Acknowledge once every shard has queued the outcome, and have a new leader settle what it inherits first | One Raft round and one more trip. But the new leader must either stop for a silent shard, or give up the order after a time. Not built. |
+| Give the position at the vote | The change log would have gaps that a branch must wait at. Not built. |
+| **Acknowledge once every shard has applied the outcome** | Chosen. Exact under any fault, with no clock. |
+
+So the goal of one round is **missed**: it is two, from three. A transfer into a hot row takes three, of which none is inside the lock.
+
 ## Hot rows
 
 | option | verdict |
 | --- | --- |
 | Pass the row on when the outcome arrives | Built, and kept for rows without a queue. One round stays inside the lock. |
 | Prepare on top of another prepare | Needs dependencies in the log, and recovery through chains of them. Not built. |
-| **The hot shard votes last, and lines its writers up in memory** | Chosen. The log holds only plain commits. Such a transfer takes two rounds, but none inside the lock. |
+| **The hot shard votes last, and lines its writers up in memory** | Chosen. The log holds only plain commits. Such a transfer takes one more round, but none inside the lock. |
 | Let updates queue behind a transaction that is still open | No round trip inside the lock either. But `UPDATE` would no longer wait where PostgreSQL's does. Not built. |
 
 [Earlier](hot-rows.md#across-shards) we held that answering at once would show a value that may never commit. `UPDATE 1` shows no value, provided that the update would also succeed on
@@ -61,7 +76,7 @@ nothing, it is worked out again instead.
 ## What each change gains
 
 `scripts/transfers` with `WARM_UP=30 WINDOW=4`, on four shards of three replicas, alone on a virtual machine of 32 AMD EPYC cores. `47b436f` and `513380f` ran in turn, three times each, and
-PostgreSQL 15 with one synchronous standby in the same runs as the latter. The two middle rows are `513380f` with the later changes switched off, one run each. Every run's sums were checked.
+PostgreSQL 15 with one synchronous standby in the same runs as the latter. The two middle rows are `513380f` with the later changes switched off, one run each. Every run's sums were checked. `513380f` still acknowledged at the votes, so its first three columns flatter today's code.
 
 | transfers a second | one client | 64 clients | Zipf 1.1, 16 clients | hot row last | hot row first |
 | --- | --- | --- | --- | --- | --- |
@@ -85,4 +100,4 @@ A node's rehearsal does not take the path of a hot row, so a new leader first ru
 
 ## How the tests did
 
-Eleven bugs were planted, and the simulation caught each within 64 seeds. One was missed at first: a handover that does not wait for a hot row's line. Random handovers seldom met the moment, so they are now also aimed at it.
+Eleven bugs were planted while we still acknowledged at the votes, and the simulation caught each within 64 seeds. One was missed at first: a handover that does not wait for a hot row's line. Random handovers seldom met the moment, so they are now also aimed at it.

@@ -46,12 +46,13 @@ final class Coordinator {
   }
 
   /**
-   * Returns as soon as the transaction has committed. Its positions follow once every shard has
-   * applied it. After any error but 40003 it has committed nowhere, and never will.
+   * Returns the transaction's positions, once every shard has applied it. It has committed a round
+   * sooner, but a commit that began after an acknowledgement at that point could get a lower
+   * position. After any error but 40003 it has committed nowhere, and never will.
    *
    * @param hottest the one shard that may defer its vote, since only one can be the last
    */
-  CompletableFuture<SortedMap<Integer, Long>> commit(int hottest) {
+  SortedMap<Integer, Long> commit(int hottest) {
     Turn itsTurn = steps.size() == 1 ? Turn.LAST : Turn.TOGETHER_UNLESS_HOT;
     var calls = new TreeMap<Integer, CompletableFuture<Vote>>();
     seenAtFirst.forEach((shard, seen) ->
@@ -64,7 +65,7 @@ final class Coordinator {
     if (steps.size() > 1) {
       Failpoints.reach("commit.voted");
     }
-    return conclude();
+    return awaitAnswer(conclude());
   }
 
   private void askLast(int shard) {
@@ -72,7 +73,7 @@ final class Coordinator {
     long logIndex = Objects.requireNonNull(seenAtFirst.get(shard)).logIndex();
     CompletableFuture<Vote> call = ask(shard, Turn.LAST, new Seen(cutId, logIndex, stamp));
     try {
-      count(shard, awaitVote(call));
+      count(shard, awaitAnswer(call));
     } catch (SqlException e) {
       // Silence is no refusal here, since a late copy of the first request may yet prepare.
       if (e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
@@ -112,7 +113,7 @@ final class Coordinator {
         cluster.await(call);
       }
     });
-    calls.forEach((shard, call) -> count(shard, awaitVote(call)));
+    calls.forEach((shard, call) -> count(shard, awaitAnswer(call)));
   }
 
   /** A request that reached nobody is as good as a refusal, since nobody else asks for votes. */
@@ -125,7 +126,7 @@ final class Coordinator {
         };
   }
 
-  private Vote awaitVote(CompletableFuture<Vote> call) {
+  private <R> R awaitAnswer(CompletableFuture<R> call) {
     try {
       return cluster.scheduler().await(call);
     } catch (CallException e) {

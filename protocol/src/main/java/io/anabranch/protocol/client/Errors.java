@@ -26,14 +26,6 @@ final class Errors {
         null);
   }
 
-  static SqlException positionsUnknown(CallException cause) {
-    return new SqlException(
-        SqlState.CANNOT_CONNECT_NOW,
-        "the last commit stands, but not all of its positions are known",
-        cause.getMessage(),
-        "anabranch_positions() covers it, once every shard has a majority of its replicas.");
-  }
-
   static SqlException cancelled() {
     return new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
   }

@@ -52,8 +52,7 @@ public final class ShardSession {
   private final Cancellation cancellation;
   private final EarlierWriters earlierWriters;
   private @Nullable Duration lockTimeout;
-  private CompletableFuture<SortedMap<Integer, Long>> lastCommit =
-      CompletableFuture.completedFuture(Collections.emptySortedMap());
+  private SortedMap<Integer, Long> lastCommit = Collections.emptySortedMap();
 
   ShardSession(ClusterClient cluster, DatabaseClient database) {
     this.cluster = cluster;
@@ -162,16 +161,9 @@ public final class ShardSession {
     cancellation.clear();
   }
 
-  /**
-   * Returns the position, on each shard that it wrote, of the last commit that wrote anything. A
-   * commit on several shards gets its positions just after it is acknowledged, so this may wait.
-   */
+  /** Returns the position, on each shard that it wrote, of the last commit that wrote anything. */
   public SortedMap<Integer, Long> lastCommit() {
-    try {
-      return cluster.scheduler().await(lastCommit);
-    } catch (CallException e) {
-      throw Errors.positionsUnknown(e);
-    }
+    return lastCommit;
   }
 
   private Result executeOnce(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
@@ -205,8 +197,7 @@ public final class ShardSession {
     }
     cluster.slots().giveBack(id);
     if (answer.position() != StatementRequests.NO_POSITION) {
-      lastCommit =
-          CompletableFuture.completedFuture(new TreeMap<>(Map.of(shard, answer.position())));
+      committed(new TreeMap<>(Map.of(shard, answer.position())));
     }
     return Result.of(plan, List.of(database.pageOf(shard, answer.reply())));
   }
@@ -319,9 +310,10 @@ public final class ShardSession {
         database.id(), plan.schemaVersion(), plan.encoded(), arguments, lockTimeout);
   }
 
-  void committed(CompletableFuture<SortedMap<Integer, Long>> positions) {
-    CompletableFuture<SortedMap<Integer, Long>> earlier = lastCommit;
-    lastCommit = positions.thenCompose(written -> written.isEmpty() ? earlier : positions);
+  void committed(SortedMap<Integer, Long> positions) {
+    if (!positions.isEmpty()) {
+      lastCommit = positions;
+    }
   }
 
   ClusterClient cluster() {

@@ -7,7 +7,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
@@ -84,9 +83,6 @@ public final class Transaction {
 
   /** The tables that it has written, each with the first step that did. */
   private final Map<TableId, Integer> written = new HashMap<>();
-
-  /** Completes once its shards have applied its commit, or have stopped answering. */
-  private CompletableFuture<?> concluded = CompletableFuture.completedFuture(null);
 
   private int steps;
 
@@ -293,7 +289,7 @@ public final class Transaction {
     cluster.await(Futures.successes(receipts)).stream()
         .filter(receipt -> receipt.getValue() != StatementRequests.NO_POSITION)
         .forEach(receipt -> positions.put(receipt.getKey(), receipt.getValue()));
-    session.committed(CompletableFuture.completedFuture(positions));
+    session.committed(positions);
 
     riding.keySet().forEach(this::leave);
     riding.clear();
@@ -314,17 +310,12 @@ public final class Transaction {
   }
 
   private void commit(SortedMap<Integer, Step> participants) {
-    CompletableFuture<SortedMap<Integer, Long>> positions =
-        new Coordinator(cluster, id, participants).commit(hottest(participants.keySet()));
-    session.committed(positions);
-    concluded = positions.handle((_, _) -> null);
+    session.committed(
+        new Coordinator(cluster, id, participants).commit(hottest(participants.keySet())));
+
     List<Integer> large =
         participants.keySet().stream().filter(shard -> join(shard).large).toList();
     participants.keySet().forEach(this::leave);
-    // A branch counts and lists its own writes from its tables, which must have them by then.
-    if (!large.isEmpty() || !session.database().id().equals(DatabaseId.PRODUCTION)) {
-      cluster.scheduler().await(concluded);
-    }
     large.forEach(shard -> cluster.awaitDrain(shard, id));
   }
 
@@ -341,8 +332,7 @@ public final class Transaction {
     }
     cluster.awaitAtMost(UNDO_WAIT, calls);
     if (outcomeKnown) {
-      // The slot's next transaction would replace the receipts that hold this one's positions.
-      concluded.thenRun(() -> cluster.slots().giveBack(id));
+      cluster.slots().giveBack(id);
     }
   }
 

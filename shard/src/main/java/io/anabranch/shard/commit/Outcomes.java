@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 /**
  * Finds the outcome of a prepared transaction without its gateway, by asking its other shards for
  * their votes. That is for one whose gateway is silent, and for whatever must come after every
- * acknowledged commit.
+ * commit that has all its votes.
  *
  * <p>A shard votes only for a transaction that is in its leader's memory, and the next leader has
  * only those that the log holds a copy of. So once a confirmed leader has neither a vote nor the
@@ -64,15 +64,15 @@ public final class Outcomes {
     return term.confirm().thenCompose(_ -> verdictOn(inquiry.transaction()));
   }
 
-  /** Completes once every commit that was acknowledged before the call is applied here. */
-  public CompletableFuture<Void> settleAcknowledged(DatabaseId database) {
+  /** Completes once every transaction that had all its votes before the call is applied here. */
+  public CompletableFuture<Void> settleCommitted(DatabaseId database) {
     return term.confirm().thenCompose(_ -> settle(database, Outcomes::isOpen));
   }
 
   /**
-   * Lets acknowledged commits be applied before a switch looks at the tables, so that it finds the
-   * misfits that a client has just made or mended. One that is stuck does not hold the switch up,
-   * since a vote checks what is prepared and a swap translates it.
+   * Lets commits that have all their votes be applied before a switch looks at the tables, so that
+   * it finds the misfits that a client has just made or mended. One that is stuck does not hold the
+   * switch up, since a vote checks what is prepared and a swap translates it.
    */
   public CompletableFuture<Void> settleBeforeSwitch(DatabaseId database) {
     CompletableFuture<Void> settled = settle(database, Outcomes::isOpen).exceptionally(_ -> null);
@@ -135,7 +135,7 @@ public final class Outcomes {
     var settled = new ArrayList<CompletableFuture<Void>>();
     for (ShardTransaction transaction : transactions.prepared()) {
       Prepared record = term.state().prepared().get(transaction.id());
-      // A rider is acknowledged only after its switch has concluded it.
+      // A rider has no votes to ask for, and its switch concludes it.
       if (record != null && record.rider() == null && record.database().equals(database)) {
         settled.add(
             term.onLoop(transaction.ended())

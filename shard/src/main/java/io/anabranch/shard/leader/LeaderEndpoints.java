@@ -282,12 +282,12 @@ public final class LeaderEndpoints {
         .thenApply(_ -> new CutRequests.Held(leader.cuts.stands(request.cutId())));
   }
 
-  /** An acknowledged commit has no position until it is concluded. */
+  /** A commit that another shard shows already has no position here until it is concluded. */
   private static CompletableFuture<Position> position(
       Leader leader, ShardRequests.ReadPosition request) {
     return leader
         .outcomes
-        .settleAcknowledged(request.database())
+        .settleCommitted(request.database())
         .thenApply(_ -> {
           leader.term.database(request.database());
           return new Position(leader.term.shard().role().position(request.database()));

@@ -345,7 +345,7 @@ public final class Transactions {
 
   /**
    * Completes once the prepared transactions that wrote what a statement reads have ended. One may
-   * be acknowledged already, or visible on another shard, and must not seem to come undone here.
+   * be visible on another shard already, and must not seem to come undone here.
    */
   public CompletableFuture<Void> preparedWrites(Statement statement, Operation.Source source) {
     return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::ended);
@@ -360,12 +360,12 @@ public final class Transactions {
 
   /**
    * Returns the end of a lock's holder if that is prepared, and otherwise null. Its commit may be
-   * acknowledged already, so not even a statement that waits for no lock may report this one.
+   * visible elsewhere, so not even a statement that waits for no lock may report this one.
    */
   public @Nullable CompletableFuture<Void> preparedHolder(LockKey key) {
     ShardTransaction holder = locks.holder(key);
     Prepared record = holder == null ? null : term.state().prepared().get(holder.id());
-    // Riders and large transactions are acknowledged only once their locks are free.
+    // Riders and large transactions may keep their locks for long, so those are reported.
     return holder != null && record != null && record.rider() == null && record.staged() == null
         ? term.onLoop(holder.ended())
         : null;

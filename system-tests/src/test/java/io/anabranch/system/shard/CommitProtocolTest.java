@@ -44,6 +44,7 @@ class CommitProtocolTest extends ShardsTest {
   @AfterEach
   void stopListening() {
     Failpoints.listen(null);
+    shards.heal();
   }
 
   @Test
@@ -264,17 +265,30 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
-  void positionsCoverAnAcknowledgedCommitThatNobodyHasConcluded() {
+  void aCommitIsNotAcknowledgedWhileAnotherCanGetALowerPosition() {
+    long before = positions().getFirst();
+    var commit = voteAndFallSilent();
+    t.set(0, 2, "v", "0").count(session);
+    assertThat(commit).isNotDone();
+
+    shards.heal();
+    var own = commit.join();
+    t.set(0, 2, "v", "1").count(own);
+    assertThat(own.lastCommit().get(0)).isEqualTo(before + 3);
+  }
+
+  @Test
+  void positionsCoverAVotedCommitThatNobodyHasConcluded() {
     List<Long> before = positions();
-    acknowledgeAndFallSilent();
+    voteAndFallSilent();
 
     assertThat(positions()).containsExactly(before.get(0) + 1, before.get(1) + 1);
     assertBothAreFreeAndHold(11, "afterwards");
   }
 
   @Test
-  void aCutHoldsAnAcknowledgedCommitThatNobodyHasConcluded() {
-    ShardSession silent = acknowledgeAndFallSilent();
+  void aCutHoldsAVotedCommitThatNobodyHasConcluded() {
+    var commit = voteAndFallSilent();
     var cutId = new AtomicLong();
     var marks = new AtomicReference<List<CutRequests.Marked>>();
     shards.until(() -> {
@@ -286,18 +300,15 @@ class CommitProtocolTest extends ShardsTest {
     });
     shards.heal();
 
-    assertThat(silent.lastCommit())
+    assertThat(commit.join().lastCommit())
         .hasSize(2)
         .allSatisfy((shard, position) ->
             assertThat(position).isLessThan(marks.get().get(shard).position()));
   }
 
   @Test
-  void aRowThatAnAcknowledgedCommitOnlyLockedIsNotReportedAsLocked() {
-    ShardSession silent = fallingSilentOnceVoted();
-    Transaction transaction = incrementBoth(silent);
-    t.lock(0, 2).count(transaction);
-    transaction.commit();
+  void aRowThatAVotedCommitOnlyLockedIsNotReportedAsLocked() {
+    voteAndFallSilent(t.lock(0, 2));
 
     assertThat(t.lock(0, 2).rows(session)).containsExactly("2|20");
   }
@@ -346,7 +357,7 @@ class CommitProtocolTest extends ShardsTest {
   @Test
   void shardsFindAnOutcomeRoundACutLinkBetweenTheirLeaders() {
     Set<NodeId> leaders = Set.of(shards.leader(0), shards.leader(1));
-    acknowledgeAndFallSilent();
+    voteAndFallSilent();
     shards.lose(
         (from, to) -> from.equals(SILENT) || (leaders.contains(from) && leaders.contains(to)));
 
@@ -595,20 +606,28 @@ class CommitProtocolTest extends ShardsTest {
             .allMatch(status -> status.role() == RaftStatus.Role.FOLLOWER && status.caughtUp()));
   }
 
-  /** Returns a session whose gateway is cut off between a commit's votes and its conclusion. */
-  private ShardSession fallingSilentOnceVoted() {
+  /**
+   * Commits through a gateway that is cut off between the votes and the conclusion. The result is
+   * its session, once the network has healed and the commit is acknowledged.
+   */
+  private CompletableFuture<ShardSession> voteAndFallSilent(TestTable.Statement... more) {
+    var voted = new CompletableFuture<Void>();
     Failpoints.listen(name -> {
-      if (name.equals("commit.voted")) {
+      if (name.equals("commit.voted") && !voted.isDone()) {
         shards.isolate(SILENT);
+        voted.complete(null);
       }
     });
-    return shards.gateway(SILENT).database(Shards.DATABASE).session();
-  }
-
-  private ShardSession acknowledgeAndFallSilent() {
-    ShardSession silent = fallingSilentOnceVoted();
-    incrementBoth(silent).commit();
-    return silent;
+    var silent = shards.gateway(SILENT).database(Shards.DATABASE).session();
+    Transaction transaction = incrementBoth(silent);
+    List.of(more).forEach(statement -> statement.count(transaction));
+    var commit =
+        shards.spawn(() -> {
+          transaction.commit();
+          return silent;
+        });
+    CompletableFuture.anyOf(voted, commit).join();
+    return commit;
   }
 
   private List<Long> positions() {

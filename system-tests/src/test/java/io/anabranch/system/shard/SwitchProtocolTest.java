@@ -391,21 +391,28 @@ class SwitchProtocolTest extends ShardsTest {
     }
   }
 
-  /** Leaves an acknowledged transaction prepared on its shards until the network heals. */
+  /** Leaves a transaction that has all its votes prepared on its shards until the network heals. */
   private CompletableFuture<?> decidedButNotConcluded(TestTable.Statement... statements) {
     var gateway = new NodeId("cut-off");
+    var voted = new CompletableFuture<Void>();
     BiPredicate<NodeId, NodeId> acrossShards =
         (from, to) -> between(0, 1, from, to) || between(1, 0, from, to);
     Failpoints.listen(name -> {
       if (name.equals("commit.voted")) {
         shards.lose(acrossShards.or((from, _) -> from.equals(gateway)));
+        voted.complete(null);
       }
     });
     ShardSession own = shards.gateway(gateway).database(Shards.DATABASE).session();
     Transaction transaction = own.begin();
     Stream.of(statements).forEach(statement -> statement.count(transaction));
     shards.lose(acrossShards);
-    transaction.commit();
-    return shards.spawn(own::lastCommit);
+    var commit =
+        shards.spawn(() -> {
+          transaction.commit();
+          return transaction;
+        });
+    CompletableFuture.anyOf(voted, commit).join();
+    return commit;
   }
 }
