@@ -56,6 +56,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [saved-transactions](saved-transactions.md) | Open transactions outlive their leader |
 | [orphaned-locks](orphaned-locks.md) | A waiter finds out whether a lock's owner is gone |
 | [cost-of-a-write](cost-of-a-write.md) | What a write costs the leader |
+| [fewer-steps-in-a-write](fewer-steps-in-a-write.md) | Fewer packets and syncs for a write, and a gateway that rehearses |
 | [bulk-loads](bulk-loads.md) | `COPY`, in and out |
 
 ## Branches
@@ -101,6 +102,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [passwords](passwords.md) | One token gives two SQL passwords |
 | [gateway-threads](gateway-threads.md) | A virtual thread and a blocking socket for each client |
 | [jvm-pauses-and-cold-starts](jvm-pauses-and-cold-starts.md) | The JVM's collector and warm-up |
+| [memory-of-a-node](memory-of-a-node.md) | A node's memory counts the JVM and malloc's gaps |
 | [command-line-start-up](command-line-start-up.md) | Starting the command line quickly |
 
 ## Tests and runs
@@ -112,6 +114,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [bugs-found-by-faults](bugs-found-by-faults.md) | The outside checker, and what it found |
 | [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
 | [baseline](baseline.md) | The commit that later versions are measured against |
+| [earlier-measurements](earlier-measurements.md) | Runs on one machine, by commit |
 | [first-run-on-many-machines](first-run-on-many-machines.md) | What 64 machines showed |
 | [forty-eight-shards](forty-eight-shards.md) | What 48 shards and 1.5 billion rows showed |
 | [twelve-shards](twelve-shards.md) | The shorter cycle on twelve shards |

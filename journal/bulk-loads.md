@@ -50,6 +50,21 @@ write on the shard wait for the disk.
 Most of the loop's samples lay on the first touch of some object, so we expected smaller transactions to be much faster. They
 were not.
 
+## One large COPY
+
+Once loads were [staged](large-commits.md), ten times the rows took 19 times as long. A third of the loop's time went to proving each new key absent from the transaction's own scratch,
+which meant a search of the write buffer and of a filter in each of ever more files. The leader now keeps a Bloom filter of the keys that it has staged. And while nobody else
+uses the shard, pieces are four times as large, since the loop stood idle for a quarter of the time, waiting for Raft rounds.
+
+| 3 million rows, one replica, three alternating runs on 8 cores | one shard, s | four shards, s |
+| --- | --- | --- |
+| before (`0599a59`) | 60, 64, 70 | 25, 25, 26 |
+| after (`4dd4062`), with [a quicker codec](fewer-steps-in-a-write.md) | 35, 39, 43 | 21, 22, 24 |
+| PostgreSQL 15 | 16, 17, 17 | |
+
+The filter alone took the loop from 69 s to 43, in one run each on a busy machine. The aim was 8 s. What is left is flat: four inserts into write buffers for each row, two encodings and a
+scan, all on one thread, and no part above 15%. Reaching the aim needs the drain to become a build of files, off the loop.
+
 ## Out
 
 A shard decoded every value of a result row and encoded it again as an object of its own, and the wire codec then walked those.
