@@ -8,13 +8,13 @@ A leader spent 522 µs on an `UPDATE` at 750 a second, where PostgreSQL spends 3
 | --- | --- | --- | --- | --- |
 | packets with data | 4: the request, the answer, and one follower's round trip | 6 | 13%, with the next row | 6 |
 | packets that only acknowledge | 0 | 2 | | none needed; not counted again |
-| syncs | 0, if two followers sync | 1 | 20%, with its thread | one in 10 ms |
+| syncs | 0, if two followers sync | 1 | 20%, with its thread | one in 10 ms, while followers keep in step |
 | switches of thread | 2 | 5.4 to 5.8 | 10% in the waits | 3.3 to 3.9 |
 | reads of the store | 1 | 1 | 8% | 1 |
 | keys written | 3: row, change log, receipt | 6, with a header, a tail and a tally | 7% | 6 |
 | encoding and decoding | | | 8% | less |
 
-The profile is from a busy machine, and 45% of it was in the kernel. With both round trips kept, the rows above leave about 170 µs that no change here can remove. The rest is Java that runs on cold caches.
+The profile is from a busy machine, and 45% of it was in the kernel. By those shares, the packets, waits and store calls alone come to about 200 µs. Most of the rest is Java, which probably runs on cold caches.
 
 ## What changed
 
