@@ -54,6 +54,20 @@ The old estimate was rows over the rate of the branch's copy, or over 250,000 ro
 It is now a cost for each row and step, summed over the replicas of a machine and divided by its processors. Earlier runs of the standard change took 2.8 to 4.2 µs of a core's wall time a row (docs/performance.md, fastest-replicas.md).
 That was split as the builder's processor times are: 1.8 for a copy, 1.6 for an index, and 8 for a new key. The 0.6 of a scan is a guess. No model knows how far builds must yield to writes, so the median error of the last three long builds corrects it.
 
+One run, with 2 million rows on 2 shards of 3 replicas and 300 writes/s, on 8 shared cores of a busy machine, in this order:
+
+| Merge | Estimate, s | Took, s |
+| --- | --- | --- |
+| The standard change | 3.3 | 4.49 |
+| A nullable column | 0.3 | 0.21 |
+| A check | 0.9 | 1.08 |
+| An index outside the key | 2.6 | 4.02 |
+| A generated column, keeping two indexes | 7.9 | 2.47 |
+| Dropping an index | 0.3 | 0.12 |
+
+We had taken the branch's copy for the same work as production's. But a branch builds every index again, and production keeps those that the change does not touch. The branch's time is now scaled by that share, and
+has not been timed since.
+
 ## Direct DDL
 
 A trace of one statement showed five entries in the catalog's log, a read barrier, and up to seven rounds to the shards. Three steps did nothing:
@@ -64,9 +78,9 @@ A trace of one statement showed five entries in the catalog's log, a read barrie
 | Asking the shards whether they know a switch that was just planned | They cannot | 2 to 6 |
 | Waiting for a majority to build and compare empty tables | Each replica has them as it applies `Begin` | 27 to 51, where it was needed |
 
-Those statements took 75 to 200 ms in all.
+Those statements took 75 to 200 ms in all. Afterwards, 160 statements on a new cluster of 2 shards had a median of 66 ms, on the same busy machine. The target is 50, and no run compared before and after at one load.
 
 ## What is not known
 
-`scripts/everyday-merges` times all of this. Its only run was before the new estimates and the shorter DDL, on 8 shared cores of a machine with a load of 100 to 230, so it proves no target. Nine small merges of 20,000 rows,
+`scripts/everyday-merges` times all of this. Its only run of small merges was before the new estimates and the shorter DDL, on 8 shared cores of a machine with a load of 100 to 230, so it proves no target. Nine small merges of 20,000 rows,
 2 s apart beside a rebuild of 3 million, took a median of 1.5 s and at worst 2.85 s. The writes' p99 was 22 ms before and 326 ms during them, while the machine's load rose; the cause was not traced. A pause held the count of rows still.
