@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.testkit.cluster.Failpoint;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -175,13 +176,20 @@ class MergeLifeCycleTest {
   }
 
   @Test
-  void aBranchExpires() {
+  void aBranchExpires() throws SQLException {
+    // Asking for the brief branch's own URL could take longer than it lives.
+    cluster.ok("branch", "create", "lasting");
+    URI brief = URI.create(cluster.url("lasting").toString().replace("/lasting", "/brief"));
     cluster.ok("branch", "create", "brief", "--expires", "5s");
-    cluster.url("brief");
     await()
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(() -> assertSqlState("3D000", "brief", "SELECT 1"));
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> TestCluster.connect(brief).close())
+                .isInstanceOfSatisfying(
+                    SQLException.class,
+                    error -> assertThat(error.getSQLState()).isEqualTo("3D000")));
     assertThat(cluster.ok("branch", "list").findValuesAsText("name")).doesNotContain("brief");
+    assertThat(cluster.query("lasting", "SELECT 1")).containsExactly("1");
   }
 
   private static void table(String name) throws SQLException {
