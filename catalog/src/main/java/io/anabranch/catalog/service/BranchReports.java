@@ -18,6 +18,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
+import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.net.CallException;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -212,10 +214,22 @@ final class BranchReports {
       throw Guards.refused(
           "branch " + name + " is not being fed; run: anabranch branch rebase " + name);
     }
-    return new Messages.Waited(
+    boolean reached =
         IntStream.range(0, reports.size())
-            .allMatch(shard -> reports.get(shard).appliedPosition() >= positions.get(shard)),
-        positions);
+            .allMatch(shard -> reports.get(shard).appliedPosition() >= positions.get(shard));
+    return new Messages.Waited(reached && awaitRebase(branch), positions);
+  }
+
+  /**
+   * The shards feed a bystander again just before the catalog records its rebase, and a status or a
+   * diff that follows a wait must show that rebase. Returns false if it has yet to end.
+   */
+  private boolean awaitRebase(Branch branch) {
+    Predicate<CatalogState> ended =
+        state ->
+            state.queue(branch.id()).stream()
+                .noneMatch(task -> task.command() instanceof Task.Follow);
+    return ended.test(term.awaitUntil(ended, Duration.ofMillis(Shards.POLL_MILLIS)));
   }
 
   Misfits misfits(String name) {
