@@ -49,4 +49,5 @@ own mapping. The mirror keeps no trees for a revert, which keeps them off the br
 
 - `--fill` changes the mapping, so it copies the table. It could rewrite only the rows inserted since, found by a partial index on the hidden marker.
 - A change of primary key rebuilds the old table after the swap, because a root has no record of which rows claim a key.
-- The p99 while the chance is open. On the loaded machine it ranged from 8 ms to 1.9 s with values kept, and from 11 to 306 ms without, so those runs show nothing.
+- The p99 just after a swap is 1.3, 1.9 and 3.2 times idle for the three changes, against a goal of 1.25. It was still 1.7 times idle with nothing kept, after
+  the last revert, so the cause may be the recent swaps. The next step is a longer run beside one with `--keep 0`.
