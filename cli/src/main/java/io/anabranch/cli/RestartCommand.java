@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.cli.local.LocalCluster;
@@ -7,6 +8,7 @@ import io.anabranch.cli.local.Monitors;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A rolling restart, which touches a node only while all the others are up and warm. */
+/** A rolling restart, which touches a node only while the others can take over its work. */
 @Command(
     name = "restart",
     description = "Restart nodes one at a time, each only while all the others are up.")
@@ -43,9 +45,10 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
     List<NodeConfig> nodes =
         ids.isEmpty() ? config.nodes() : ids.stream().map(config::node).toList();
     for (NodeConfig node : nodes) {
-      monitors.await(
+      ClusterStatus.Node leaving = monitors.status(node);
+      monitors.awaitNone(
           config.nodes().stream().filter(other -> !other.equals(node)).toList(),
-          status -> status.up() && !status.warming(),
+          others -> awaited(leaving, others),
           patience);
       long before = monitors.status(node).pid();
       System.err.println("Restarting " + node.id());
@@ -54,6 +57,28 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
     }
     tool.print(monitors.status(), _ -> "Restarted " + nodes.size() + " nodes.");
     return ExitCode.DONE;
+  }
+
+  /**
+   * Returns the nodes that must change before one may stop: those that are down, and the peers of
+   * each of its shards that has no warm one. Waiting for all to be warm would add a whole warm-up
+   * for every node, even for one that shares no shard with them.
+   */
+  static List<ClusterStatus.Node> awaited(
+      ClusterStatus.Node leaving, List<ClusterStatus.Node> others) {
+    var awaited = new LinkedHashSet<>(others.stream().filter(other -> !other.up()).toList());
+    for (ClusterStatus.Replica replica : leaving.shards()) {
+      List<ClusterStatus.Node> peers =
+          others.stream()
+              .filter(other -> other.cluster() == leaving.cluster())
+              .filter(other ->
+                  other.shards().stream().anyMatch(held -> held.shard() == replica.shard()))
+              .toList();
+      if (peers.stream().allMatch(ClusterStatus.Node::warming)) {
+        awaited.addAll(peers);
+      }
+    }
+    return List.copyOf(awaited);
   }
 
   private void restart(ClusterConfig config, NodeConfig node)

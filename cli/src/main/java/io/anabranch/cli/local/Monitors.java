@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -81,10 +82,18 @@ public final class Monitors {
   public List<ClusterStatus.Node> await(
       List<NodeConfig> nodes, Predicate<ClusterStatus.Node> condition, Duration patience)
       throws IOException {
+    return awaitNone(
+        nodes, states -> states.stream().filter(condition.negate()).toList(), patience);
+  }
+
+  /** Waits until the function picks none of the nodes, and returns their states. */
+  public List<ClusterStatus.Node> awaitNone(
+      List<NodeConfig> nodes, UnaryOperator<List<ClusterStatus.Node>> awaited, Duration patience)
+      throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
     while (true) {
       List<ClusterStatus.Node> states = status(nodes);
-      List<ClusterStatus.Node> late = states.stream().filter(condition.negate()).toList();
+      List<ClusterStatus.Node> late = awaited.apply(states);
       if (late.isEmpty()) {
         return states;
       }
