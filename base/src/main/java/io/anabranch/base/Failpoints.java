@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A process that is started with {@code ANABRANCH_FAILPOINTS=FOLDER} looks for a file named
  * after each point that it reaches. The file holds {@code crash} or {@code freeze}. The first
  * process to rename it to {@code NAME.reached} acts on it, and writes its process id there. A
- * frozen thread goes on when that file is deleted.
+ * frozen thread goes on when that file is deleted. A file named {@code NAME.all} freezes every
+ * thread that comes, of any process, until it is deleted.
  *
  * <p>Only a checkout's build obeys the variable: {@code scripts/build.sh} leaves a mark beside its
  * jars, and a release has none.
@@ -52,7 +53,10 @@ public final class Failpoints {
   static @Nullable Consumer<String> fromFolder(@Nullable String folder, @Nullable String jars) {
     return folder == null || jars == null || !Files.exists(Path.of(jars, MARK))
         ? null
-        : name -> act(Path.of(folder, name), Path.of(folder, name + ".reached"));
+        : name -> {
+          act(Path.of(folder, name), Path.of(folder, name + ".reached"));
+          freezeWhile(Path.of(folder, name + ".all"));
+        };
   }
 
   private static void act(Path armed, Path reached) {
@@ -71,7 +75,11 @@ public final class Failpoints {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    while (Files.exists(reached)) {
+    freezeWhile(reached);
+  }
+
+  private static void freezeWhile(Path file) {
+    while (file.toFile().exists()) {
       LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
     }
   }

@@ -55,7 +55,7 @@ class LostSeedTest {
       DurableFiles.delete(only.dataDir());
       CompletableFuture<Void> up;
       CompletableFuture<List<String>> answer;
-      try (Failpoint retaking = cluster.freezeAt("seed.copied")) {
+      try (Failpoint retaking = cluster.freezeAt("seed.copied").andAllOthers()) {
         up = CompletableFuture.runAsync(cluster::up);
         retaking.awaitReached();
         answer = CompletableFuture.supplyAsync(() -> patientAnswer("lost"));
@@ -105,9 +105,10 @@ class LostSeedTest {
     cluster.ok("merge", "approve", "rekey");
 
     fallOffTheLog();
-    Failpoint first = cluster.freezeAt("seed.filling");
-    var up = CompletableFuture.runAsync(cluster::up);
-    try (var _ = holdOtherFollower(first)) {
+    CompletableFuture<Void> up;
+    try (Failpoint followers = cluster.freezeAt("seed.filling").andAllOthers()) {
+      up = CompletableFuture.runAsync(cluster::up);
+      followers.awaitReached();
       NodeStatus only = cluster.leader("branch", 0);
       cluster.kill(only);
       DurableFiles.delete(only.dataDir());
@@ -152,14 +153,6 @@ class LostSeedTest {
     }
   }
 
-  /** Returns once both followers are held before their copy, as they are until the close. */
-  private static Failpoint holdOtherFollower(Failpoint first) throws IOException {
-    long one = first.awaitReached();
-    Failpoint second = cluster.freezeAt("seed.filling");
-    await().atMost(Duration.ofMinutes(1)).until(() -> second.awaitReached() != one);
-    return second;
-  }
-
   /** Fails if the shard's outage gives an error before the gateway has tried for its 20 s. */
   private static List<String> patientAnswer(String branch) {
     Stopwatch waited = Stopwatch.createStarted();
@@ -174,17 +167,16 @@ class LostSeedTest {
 
   /** Writes on a new branch and alters it, while both followers are held until the close. */
   private static Failpoint branchOnOneReplica(String name) throws IOException, SQLException {
-    Failpoint first = cluster.freezeAt("seed.filling");
-    var created = CompletableFuture.runAsync(() -> cluster.ok("branch", "create", name));
-    Failpoint second = holdOtherFollower(first);
-    created.join();
+    Failpoint followers = cluster.freezeAt("seed.filling").andAllOthers();
+    cluster.ok("branch", "create", name);
+    followers.awaitReached();
     cluster.execute(
         name,
         "DELETE FROM t WHERE id = 1",
         "ALTER TABLE t ALTER n TYPE numeric",
         "UPDATE t SET n = 6 WHERE id = 2");
     assertThat(cluster.query(name, SUM)).containsExactly(WITH_OWN_WRITES);
-    return second;
+    return followers;
   }
 
   private static List<String> firstAnswer(String branch) {

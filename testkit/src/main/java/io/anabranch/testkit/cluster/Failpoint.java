@@ -13,11 +13,19 @@ import java.time.Duration;
 public final class Failpoint implements AutoCloseable {
   private final Path armed;
   private final Path reached;
+  private final Path all;
 
   Failpoint(Path folder, String name, String action) throws IOException {
     armed = folder.resolve(name);
     reached = folder.resolve(name + ".reached");
+    all = folder.resolve(name + ".all");
     DurableFiles.write(armed, action.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Also freezes every thread that comes after the first. Call it before any can. */
+  public Failpoint andAllOthers() throws IOException {
+    Files.createFile(all);
+    return this;
   }
 
   /** Returns the process that got there. */
@@ -33,6 +41,7 @@ public final class Failpoint implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    Files.deleteIfExists(all);
     Files.deleteIfExists(armed);
     Files.deleteIfExists(reached);
   }
