@@ -113,7 +113,7 @@ class LostSeedTest {
       cluster.kill(only);
       DurableFiles.delete(only.dataDir());
       deleteCheckpoints();
-      cluster.ok("merge", "apply", "rekey", "--no-wait");
+      cluster.ok("merge", "apply", "rekey", "--no-wait", "--keep", "0");
       await()
           .atMost(Duration.ofMinutes(1))
           .until(
