@@ -160,7 +160,8 @@ class LostSeedTest {
       return cluster.query(branch, SUM);
     } catch (SQLException e) {
       assertThat(e.getSQLState()).isEqualTo("57P03");
-      assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
+      // The gateway leaves out a last try that would not fit.
+      assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(19));
       return firstAnswer(branch);
     }
   }
