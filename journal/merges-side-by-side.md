@@ -66,7 +66,7 @@ One run, with 2 million rows on 2 shards of 3 replicas and 300 writes/s, on 8 sh
 | Dropping an index | 0.3 | 0.12 |
 
 We had taken the branch's copy for the same work as production's. But a branch builds every index again, and production keeps those that the change does not touch. The branch's time is now scaled by that share, and
-has not been timed since.
+[later runs](#on-a-quiet-machine) put that estimate within a factor of 1.25.
 
 ## Direct DDL
 
@@ -80,7 +80,27 @@ A trace of one statement showed five entries in the catalog's log, a read barrie
 
 Those statements took 75 to 200 ms in all. Afterwards, 160 statements on a new cluster of 2 shards had a median of 66 ms, on the same busy machine. The target is 50, and no run compared before and after at one load.
 
+## On a busy machine
+
+`scripts/everyday-merges` times all of this. Its first run of small merges was before the new estimates and the shorter DDL, on 8 shared cores of a machine with a load of 100 to 230, so it proves no target. Nine small merges of 20,000 rows,
+2 s apart beside a rebuild of 3 million, took a median of 1.5 s and at worst 2.85 s. The writes' p99 was 22 ms before and 326 ms during them, while the machine's load rose; the cause was not traced. A pause held the count of rows still.
+
+## On a quiet machine
+
+Three runs of `9fec602f` had 8 cores to themselves, with 3 million rows. [Merging](../docs/merging.md#measured-times) has the method and every figure. Release 0.1.0 has no such script, so there is no figure from before.
+
+| | Busy, one run each | Quiet | Target |
+| --- | --- | --- | --- |
+| Direct DDL, median, ms | 66 | 41, 34, 33 | 50: met, but not by the first 20 statements, at 58, 53 and 52 |
+| Slowest small merge beside a rebuild, s | 2.85 | 0.53, 0.38, 0.49 | 2: met |
+| Write p99 during the merges, times idle | 15 | 1.70, 1.54, 1.83 | 1.25: missed |
+| A nullable column, s | 0.21 | 0.17, 0.14, 0.12 | |
+| Estimates within a factor of 1.5, of 6 | 3 | 3, 3, 3 | All: missed |
+
+The code and the sizes differ too, so the columns do not measure a gain.
+
 ## What is not known
 
-`scripts/everyday-merges` times all of this. Its only run of small merges was before the new estimates and the shorter DDL, on 8 shared cores of a machine with a load of 100 to 230, so it proves no target. Nine small merges of 20,000 rows,
-2 s apart beside a rebuild of 3 million, took a median of 1.5 s and at worst 2.85 s. The writes' p99 was 22 ms before and 326 ms during them, while the machine's load rose; the cause was not traced. A pause held the count of rows still.
+- How much of the rise in p99 is the rebuild's, and how much the small merges'. No run had one without the other.
+- Why an index outside the key took longer than its estimate in every run, by 1.4 to 2 times.
+- How a pause behaves in mid-copy on a quiet machine. In all three runs every row had been copied before it.
