@@ -2,6 +2,53 @@
 
 [The guarantees](../docs/guarantees.md#results) give the newest run. These came before it, on other code.
 
+## While commits were acknowledged at their votes
+
+| Product | Lane | Faults | Rules broken |
+| --- | --- | --- | --- |
+| `427c7bf` | `plain`, commits and cuts, shared machine | 25 | None |
+| `1ce316c` | `everyday` with one gateway, shared machine | 8 | None |
+| `b8e3f5b1` | `everyday`, seed 2, shared machine | 6 | `POSITIONS_ORDERED` once |
+| `301eb0d5` | `everyday` | 24 | `POSITIONS_ORDERED` 30 times in 57,770 writes. A clean restart held one for 167 ms. |
+| `301eb0d5` | `uneven` | 17 | None |
+
+A commit across shards was acknowledged before it had its positions, so one that began later could get a lower one. A live branch could then hold the later
+commit without the earlier. The rule is an old one, but only the lane with two gateways broke it. `26137f56` [acknowledges after the positions](one-round-commits.md),
+and the same lane then kept the rule.
+
+## 123 faults
+
+Five lanes ran on `7e4d5eb`, and three of them again on `85748a5`, which fixes the worst miss of the first run. Under these 123 faults no write was lost and no
+row was wrong. **Two misses remained: early errors on a branch that replaces a lost seed, and clean restarts on a full machine.**
+
+| Commit | Lane | Shards | Faults | Acknowledged writes | Merges | Rules broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| `85748a5` | `tls` | 2 | 18 | 65,158 | 10 | None |
+| `85748a5` | `uneven` | 2 | 25 | 113,658 | 24 | **`ONLY_ALLOWED_ERRORS`**, **`FAILOVER_GIVES_NO_ERROR`** |
+| `85748a5` | `large` | 1 | 8 | 77,890 | 10 | None |
+| `7e4d5eb` | `tls` | 2 | 18 | 63,435 | 8 | None |
+| `7e4d5eb` | `uneven` | 2 | 25 | 109,906 | 26 | **`ONLY_ALLOWED_ERRORS`**, **`FAILOVER_GIVES_NO_ERROR`** |
+| `7e4d5eb` | `large` | 1 | 2 | 67,988 | 8 | **`RECOVERS`**, which ended the lane |
+| `7e4d5eb` | `bulk` | 2 | 23 | 54,096 | 4 | **`RESTART_IS_BRIEF`** |
+| `7e4d5eb` | `peak`, at 829 writes/s a shard | 2 | 4 | 175,675 | 0; 2 cancelled | **`RESTART_IS_BRIEF`** |
+
+`bulk` also made 138 large commits, 1,398 reads of their table, 6,224 sums, 42 schema changes with rows and 45 resets.
+
+| Longest statement of a write | With no fault in production | Loss of a production leader | Clean restart of a production leader | Longest block that a merge reported |
+| --- | --- | --- | --- | --- |
+| Goal | 300 ms | 1 s | 100 ms | 300 ms |
+| `tls`, both runs | 148 ms, of 92,239 | | 71 and 80 ms | 18 ms |
+| `uneven`, both runs | 108 ms, of 160,164 | 319 to 499 ms, 6 times | | 17 ms |
+| `large`, both runs | 193 ms, of 49,532 | 370 ms | | 8 ms |
+| `bulk` | 265 ms, of 25,881 | 450 ms | **229 ms** | 12 ms |
+| `peak` | 166 ms, of 99,526 | 371 ms | **209 ms** | |
+
+| Miss | What happened |
+| --- | --- |
+| **Statements on a branch got `57P03` early**, some after 14 ms and not 20 s: 37 on `85748a5`, 4 on `7e4d5eb` | The only seeded replica had lost its disk, and production had restarted. They came while the shard took a new seed, over 10 s at most. Its own writes were kept. |
+| **Clean restarts held writes for 209 and 229 ms** | `peak` had 8 of its 16 cores, and `bulk` ran at a load of about 20 on 8. The cause was not traced. |
+| On `7e4d5eb`, two branch replicas did not catch up in 4 minutes | They followed the leader's builds at low priority, and applied nothing meanwhile. A build of 330 MB took them up to 62 s and the leader about 7 s, and a migration came every 30 s. A replica whose builds queue up now hurries, and the same lane passed. |
+
 ## While the phases stopped waiting for every replica
 
 The commits are of the product. Runs on a shared machine judge no times.
