@@ -1,6 +1,6 @@
 # What 48 shards and 1.5 billion rows showed
 
-It was run twice. The figures of the second run are in [docs/scale.md](../docs/scale.md). The first, at `1f47bb2`, took 102 s for the first branch,
+It was run twice. The figures of the second run are [apart](runs-at-scale-before.md). The first, at `1f47bb2`, took 102 s for the first branch,
 223 s for the merge and 8 min 41 s in all.
 
 ## The choice of size

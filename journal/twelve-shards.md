@@ -3,7 +3,7 @@
 ## The problem
 
 One copy, one build, the two fastest replicas and one budget had each been measured on one shard, where a branch machine holds one replica. At scale it
-holds three, and the cycle waits for the slowest of many machines. [The docs](../docs/scale.md#twelve-shards) have the layout and the second of these two runs.
+holds three, and the cycle waits for the slowest of many machines. [The last section](#the-second-run) has the layout and the second of these two runs.
 
 ## The fill-in took the build's processors
 
@@ -43,3 +43,23 @@ A replica that stalls again before it has caught up now builds at full priority.
 
 The second run had 230 writes over 300 ms, and the first had none. The benchmark does not yet name the shard behind a slow write, so their cause is not known.
 No machine was slowed on purpose, and the full size was not run, since twelve shards do not meet the targets yet.
+
+## The second run
+
+One run of the [standard cycle](../docs/benchmarks.md) with one branch, at 3,750 writes/s, of which 5% are transactions on two accounts. The machines were virtual, with 2 cores and 8 GB:
+36 with one production replica, 12 with three branch replicas, and 6 with a gateway and a load generator. One of 4 cores ran the cycle. They were about 2 ms apart, their traffic
+ran through tunnels that use their own cores, and their speeds differ by up to two times. Production had merged twice before.
+
+| Phase | Seconds | Target | Write p99, ms | Against idle | Slowest, ms | Writes over 300 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Idle | 25 | | 26.0 | | 91 | 0 |
+| First branch | 30.1 | 45 | **34.3** | **1.32** | **553** | **52** |
+| Alter | **37.0** | 30 | 28.3 | 1.09 | 166 | 0 |
+| Merge | **55.3** | 45 | **45.1** | **1.73** | **557** | **178** |
+| Swap | 0.45 | | **42.0** | **1.62** | 104 | 0 |
+| The 10 s after | 11 | | 24.1 | 0.93 | 104 | 0 |
+| Until settled | 129 | | 25.5 | 0.98 | 126 | 0 |
+| **The cycle** | **122.9** | 120 | | | | |
+| Settled, from the start | 262 | 360 | | | | |
+
+Misses are in bold. The p99 may be 1.25 times idle and 30 ms, and no write may take over 300 ms. No request failed, and all 376,101,502 rows were right.
