@@ -9,6 +9,7 @@ import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.MergeStatus.Work;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.base.SqlState;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -163,6 +164,17 @@ class MergeTest extends CatalogFixture {
         .containsExactly(false, false, true, true);
     assertThat(neither.rows()).isZero();
     assertThat(index.scannedTables()).containsExactly("t");
+  }
+
+  @Test
+  void anEstimateCountsTheCopyThatOnlyARevertNeeds() {
+    catalog.approved("first", "ALTER TABLE t ADD g int GENERATED ALWAYS AS (length(v)) STORED");
+    catalog.merge("first", false);
+
+    assertThat(estimateOf("plain", "ALTER TABLE t ALTER g DROP EXPRESSION").work())
+        .isEqualTo(Work.COPY);
+    admin.applyMerge("plain", false, Duration.ZERO);
+    assertThat(catalog.settle("plain").estimate().work()).isEqualTo(Work.NONE);
   }
 
   @Test

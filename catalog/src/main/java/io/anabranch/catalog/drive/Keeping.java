@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
@@ -49,6 +51,24 @@ final class Keeping {
     draft.put(window.with(kept));
     return SwitchPlan.revertible(
         version, stored(state, kept.change()), kept.revert(Map.of(), false));
+  }
+
+  /**
+   * Returns a merge's change with what it will keep, which can turn it into a copy. Until it is
+   * applied, it is taken to keep what a revert needs. Only its cost may be read from the result.
+   */
+  static SchemaChange foreseen(CatalogState state, Branch branch, SchemaChange change) {
+    boolean keepsNothing =
+        state
+            .latestMerge(branch.id())
+            .filter(Merge::isUnderWay)
+            .map(merge -> state.windows().get(merge.id()))
+            .filter(window -> window.length().isZero())
+            .isPresent();
+    var unusedIds = new AtomicLong(Long.MAX_VALUE);
+    return keepsNothing
+        ? change
+        : KeptMerge.of(change, unusedIds::decrementAndGet, Environment.DEFAULT, 0).change();
   }
 
   /** Records a swap of production, which ends the chance to revert earlier merges of its tables. */

@@ -60,7 +60,7 @@ public final class MergePlanner {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
     Map<TableId, TableCost> costs = new LinkedHashMap<>();
-    for (TableChange change : diff.forProduction().tables()) {
+    for (TableChange change : Keeping.foreseen(state, branch, diff.forProduction()).tables()) {
       if (change instanceof TableChange.Altered altered && TableWork.of(change) != TableWork.NONE) {
         costs.put(change.id(), TableCost.of(altered));
       }
