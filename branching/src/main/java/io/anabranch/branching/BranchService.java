@@ -4,6 +4,8 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.ClashWatch;
+import io.anabranch.branching.branch.MergeMisfits;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.Freshness;
 import io.anabranch.branching.feed.MirrorHost;
@@ -265,11 +267,13 @@ final class BranchService {
   private CompletableFuture<Misfit.Listing> misfits(BranchRequests.ListMisfits list) {
     Branch branch = host.data().started(list.branch());
     host.data().lost().requireRowsOf(branch);
+    int limit = Math.min(list.limit(), MAX_MISFITS_LISTED);
+    SchemaChange merge = list.merge();
     return offLoop(store ->
-        TableMisfits.list(
-            branch.misfits(
-                store, table -> list.forMerge() ? List.of() : clashes.search(branch, table, store)),
-            Math.min(list.limit(), MAX_MISFITS_LISTED)));
+        merge != null
+            ? MergeMisfits.list(branch, merge, store, limit)
+            : TableMisfits.list(
+                branch.misfits(store, table -> clashes.search(branch, table, store)), limit));
   }
 
   private long diskBytes(Set<TreeId> trees) {

@@ -3,6 +3,11 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Table;
+import java.util.List;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
@@ -54,7 +59,11 @@ final class OwnUniqueValuesTest {
     assertThat(pair.misfits(branch)).containsExactly("7 23505");
     assertThat(pair.rows(branch)).containsExactly("1,1,a", "7,1,same", "7,2,same");
     assertThat(pair.verify(branch).differences()).isEmpty();
-    assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 100, true)).count()).isZero();
+    Table table = pair.table(PRODUCTION);
+    var merge =
+        new SchemaChange(
+            List.of(new TableChange.Altered(table, table, RowMapping.identity(table.layout()))));
+    assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 100, merge)).count()).isZero();
 
     feed("7,2,other");
     assertMisfits();

@@ -1,6 +1,7 @@
 package io.anabranch.protocol;
 
 import io.anabranch.base.WireTag;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
@@ -64,13 +65,12 @@ public final class BranchRequests {
   /**
    * Lists misfits.
    *
-   * @param forMerge leaves out the rows whose only fault is a unique value that an own row has too,
-   *     since a merge carries no own rows
+   * @param merge if given, only the rows that would block this change of production
    */
-  public record ListMisfits(DatabaseId branch, int limit, boolean forMerge)
+  public record ListMisfits(DatabaseId branch, int limit, @Nullable SchemaChange merge)
       implements Request<Misfit.Listing> {
     public ListMisfits(DatabaseId branch, int limit) {
-      this(branch, limit, false);
+      this(branch, limit, null);
     }
   }
 

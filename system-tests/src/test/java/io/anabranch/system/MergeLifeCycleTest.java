@@ -27,7 +27,7 @@ class MergeLifeCycleTest {
   @Test
   void queuedMergesWaitAndAreDiffedAgain() throws SQLException {
     table("queue");
-    approved("first", "ALTER TABLE queue ALTER n TYPE bigint");
+    approved("first", "ALTER TABLE queue ALTER n TYPE bigint; CREATE INDEX behind ON queue (v)");
     approved("clashing", "ALTER TABLE queue ALTER n TYPE numeric");
     approved(
         "unrelated", "ALTER TABLE queue ADD doubled bigint GENERATED ALWAYS AS (id * 2) STORED");
@@ -36,6 +36,7 @@ class MergeLifeCycleTest {
     cluster.ok("merge", "apply", "clashing", "--no-wait");
     assertThat(cluster.ok("merge", "apply", "unrelated", "--no-wait").get("waiting_for").toString())
         .isEqualTo("[\"first\",\"clashing\"]");
+    assertSqlState("55006", PRODUCTION, "CREATE TABLE behind (id int PRIMARY KEY)");
     cluster.execute(PRODUCTION, "CREATE TABLE beside (id int PRIMARY KEY)");
     assertSqlState("55006", "first", "ALTER TABLE queue ADD late int");
 
@@ -86,6 +87,31 @@ class MergeLifeCycleTest {
     assertThat(state(cluster.ok("merge", "status", "required"))).isEqualTo("blocked");
     assertThat(state(cluster.ok("merge", "apply", "required"))).isEqualTo("merged");
     assertSqlState("23502", PRODUCTION, "INSERT INTO strict VALUES (1001, 0, NULL)");
+  }
+
+  @Test
+  void aRequestWarnsOnlyOfTheMisfitsThatWouldBlockItsMerge() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TYPE mood AS ENUM ('calm')",
+        "CREATE TABLE moods (id int PRIMARY KEY, m mood, n int CONSTRAINT small CHECK (n < 9), v text)",
+        "INSERT INTO moods VALUES (1, 'calm', 1, 'a')");
+    approved("older", "ALTER TABLE moods ALTER v SET NOT NULL; CREATE UNIQUE INDEX ON moods (id, v)");
+    approved("looser", "ALTER TYPE mood ADD VALUE 'wild'; ALTER TABLE moods DROP CONSTRAINT small");
+    cluster.ok("merge", "apply", "looser");
+    cluster.execute(PRODUCTION, "INSERT INTO moods VALUES (2, 'wild', 2, 'b'), (3, 'calm', 99, 'c')");
+    cluster.ok("branch", "wait", "older");
+    assertThat(cluster.ok("branch", "misfits", "older").get("misfits")).hasSize(2);
+
+    assertThat(cluster.ok("merge", "request", "older").get("warnings").toString())
+        .doesNotContain("misfits");
+
+    cluster.execute(PRODUCTION, "INSERT INTO moods VALUES (4, 'wild', 4, NULL), (5, 'calm', 5, NULL)");
+    JsonNode request = cluster.ok("merge", "request", "older");
+    assertThat(request.get("warnings").toString()).contains("Production holds misfits (2)");
+    assertThat(request.get("misfits").findValuesAsText("id")).containsExactlyInAnyOrder("4", "5");
+    cluster.execute(PRODUCTION, "DELETE FROM moods WHERE v IS NULL");
+    assertThat(state(cluster.ok("merge", "apply", "older"))).isEqualTo("merged");
   }
 
   @Test

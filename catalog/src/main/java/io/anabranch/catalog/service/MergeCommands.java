@@ -234,7 +234,7 @@ final class MergeCommands {
         .latestMerge(branch.id())
         .filter(merge -> merge.state() == State.APPROVED)
         .ifPresent(merge -> {
-          Merge refreshed = merge.with(reviewer.refresh(branch, merge.review()));
+          Merge refreshed = merge.with(reviewer.refresh(state, branch, merge.review()));
           term.update(draft -> {
             if (merge.equals(draft.state().merges().get(merge.id())) && !merge.equals(refreshed)) {
               draft.put(refreshed);

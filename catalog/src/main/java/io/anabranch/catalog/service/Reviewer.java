@@ -11,6 +11,8 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableWork;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
@@ -46,12 +48,15 @@ final class Reviewer {
 
   /** Returns the review, or throws {@link Stopped} with every cause that has not been waived. */
   Review review(CatalogState state, Branch branch, MergeResult diff, Set<Waiver> waived) {
-    catchUp(branch);
+    SchemaChange change = diff.forProduction();
+    if (readsRows(change)) {
+      catchUp(branch);
+    }
     var review = new Review(waived, Rewrites.repeated(state, diff), null);
     review =
         waived.contains(Waiver.WITHOUT_ROWS)
-            ? refresh(branch, review)
-            : review.with(rows(leader.branches(), branch));
+            ? refresh(branch, change, review)
+            : review.with(rows(leader.branches(), branch, change));
     Set<Waiver> needed = EnumSet.noneOf(Waiver.class);
     List<String> lines = new ArrayList<>();
     Review.Rows rows = review.rows();
@@ -84,9 +89,13 @@ final class Reviewer {
   }
 
   /** Returns the review with the branch's rows as they are now, if its shards answer promptly. */
-  Review refresh(Branch branch, Review review) {
+  Review refresh(CatalogState state, Branch branch, Review review) {
+    return refresh(branch, state.diff(branch).forProduction(), review);
+  }
+
+  private Review refresh(Branch branch, SchemaChange change, Review review) {
     try {
-      return review.with(rows(leader.branches().withPatience(BRIEF), branch));
+      return review.with(rows(leader.branches().withPatience(BRIEF), branch, change));
     } catch (CallException _) {
       return review;
     }
@@ -114,11 +123,17 @@ final class Reviewer {
     }
   }
 
-  private static Review.Rows rows(Shards shards, Branch branch) {
+  /** No row can block a merge that reads none. */
+  private static boolean readsRows(SchemaChange change) {
+    return change.tables().stream().anyMatch(table -> TableWork.of(table) != TableWork.NONE);
+  }
+
+  private static Review.Rows rows(Shards shards, Branch branch, SchemaChange change) {
     List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
     List<Misfit.Listing> misfits =
-        shards.askAll(
-            new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, /* forMerge= */ true));
+        readsRows(change)
+            ? shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, change))
+            : List.of();
     Map<String, Long> own = Summary.rowsByTable(summaries);
     return new Review.Rows(
         own.entrySet().stream()
