@@ -96,17 +96,20 @@ class MergeLifeCycleTest {
         "CREATE TYPE mood AS ENUM ('calm')",
         "CREATE TABLE moods (id int PRIMARY KEY, m mood, n int CONSTRAINT small CHECK (n < 9), v text)",
         "INSERT INTO moods VALUES (1, 'calm', 1, 'a')");
-    approved("older", "ALTER TABLE moods ALTER v SET NOT NULL; CREATE UNIQUE INDEX ON moods (id, v)");
+    approved(
+        "older", "ALTER TABLE moods ALTER v SET NOT NULL; CREATE UNIQUE INDEX ON moods (id, v)");
     approved("looser", "ALTER TYPE mood ADD VALUE 'wild'; ALTER TABLE moods DROP CONSTRAINT small");
     cluster.ok("merge", "apply", "looser");
-    cluster.execute(PRODUCTION, "INSERT INTO moods VALUES (2, 'wild', 2, 'b'), (3, 'calm', 99, 'c')");
+    cluster.execute(
+        PRODUCTION, "INSERT INTO moods VALUES (2, 'wild', 2, 'b'), (3, 'calm', 99, 'c')");
     cluster.ok("branch", "wait", "older");
     assertThat(cluster.ok("branch", "misfits", "older").get("misfits")).hasSize(2);
 
     assertThat(cluster.ok("merge", "request", "older").get("warnings").toString())
         .doesNotContain("misfits");
 
-    cluster.execute(PRODUCTION, "INSERT INTO moods VALUES (4, 'wild', 4, NULL), (5, 'calm', 5, NULL)");
+    cluster.execute(
+        PRODUCTION, "INSERT INTO moods VALUES (4, 'wild', 4, NULL), (5, 'calm', 5, NULL)");
     JsonNode request = cluster.ok("merge", "request", "older");
     assertThat(request.get("warnings").toString()).contains("Production holds misfits (2)");
     assertThat(request.get("misfits").findValuesAsText("id")).containsExactlyInAnyOrder("4", "5");

@@ -110,7 +110,8 @@ final class MergeReports {
     return view(
         state,
         isUnderReview(merge)
-            ? merge.with(new Reviewer(leader).refresh(state, state.branch(merge.branch()), merge.review()))
+            ? merge.with(
+                new Reviewer(leader).refresh(state, state.branch(merge.branch()), merge.review()))
             : merge);
   }
 
