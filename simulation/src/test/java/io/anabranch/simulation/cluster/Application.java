@@ -252,6 +252,7 @@ final class Application {
 
   private void commit(Connection connection, Transfer transfer, String statement) {
     transfer.outcome = Outcome.UNKNOWN;
+    transfer.commitSentAt = world.nanos();
     try {
       connection.sql.run(statement);
     } catch (SqlConnection.Failure e) {

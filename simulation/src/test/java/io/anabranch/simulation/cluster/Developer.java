@@ -326,6 +326,7 @@ final class Developer {
       verify(branch);
     }
     ledger.checkViews();
+    ledger.checkOrderOfPositions();
   }
 
   private void auditIndex(String database, View view) {

@@ -4,10 +4,12 @@ import com.google.common.collect.Maps;
 import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.simulation.World;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -33,6 +35,7 @@ final class Ledger {
     final Map<Integer, Integer> amounts;
     final Map<Integer, Long> positions = new TreeMap<>();
     Outcome outcome = Outcome.UNKNOWN;
+    long commitSentAt = Long.MAX_VALUE;
     long acknowledgedAt = Long.MAX_VALUE;
 
     /** When the first read that showed any of it had ended. */
@@ -208,6 +211,30 @@ final class Ledger {
   /** Checks every view, now that each client has had its answer. */
   void checkViews() {
     checks.forEach(Runnable::run);
+  }
+
+  /** A branch that stood between two commits that are out of order would show what never was. */
+  void checkOrderOfPositions() {
+    for (int shard : new TreeSet<>(shardOfAccount.values())) {
+      List<Transfer> inOrder =
+          transfers.stream()
+              .filter(each -> each.database.equals(PRODUCTION) && each.positions.containsKey(shard))
+              .sorted(Comparator.comparing(each -> each.positions.get(shard)))
+              .toList();
+      Transfer sentLast = null;
+      for (Transfer transfer : inOrder) {
+        if (sentLast != null) {
+          world.check(
+              sentLast.commitSentAt <= transfer.acknowledgedAt,
+              "a commit that begins after another's acknowledgement gets a higher position",
+              sentLast,
+              transfer);
+        }
+        if (sentLast == null || transfer.commitSentAt > sentLast.commitSentAt) {
+          sentLast = transfer;
+        }
+      }
+    }
   }
 
   private void checkAgainstPositions(View view) {
