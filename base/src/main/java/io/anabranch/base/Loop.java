@@ -13,7 +13,7 @@ public interface Loop extends Executor, AutoCloseable {
   /**
    * Like {@link #execute}, for a task that is expected to take well under a millisecond. If the
    * loop is idle the task may run at once on the calling thread, which costs less than waking
-   * another.
+   * another. One that such a task gives may run on that thread too, once the first has ended.
    */
   default void executeBrief(Runnable task) {
     execute(task);

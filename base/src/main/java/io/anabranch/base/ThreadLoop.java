@@ -3,6 +3,8 @@ package io.anabranch.base;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +27,9 @@ final class ThreadLoop implements Loop {
   /** A starved thread still gets more of the processor than one part in so many. */
   private static final int BLOCKED_PARTS = 20;
 
+  /** A caller runs no more than so many tasks after its own. */
+  private static final int MOST_FOLLOWING = 4;
+
   /** A look at the running task, with its thread's processor time unless it was the first look. */
   private record Look(long task, long nanos, long processorNanos) {}
 
@@ -34,6 +39,11 @@ final class ThreadLoop implements Loop {
 
   /** Held while a task runs, on any thread. It orders one task's writes before the next's reads. */
   private final ReentrantLock turn = new ReentrantLock();
+
+  /** What the caller that has the turn runs next, and how much more it may. The turn guards them. */
+  private final Deque<Runnable> lent = new ArrayDeque<>();
+
+  private int lendable;
 
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicLong tasksStarted = new AtomicLong();
@@ -58,18 +68,32 @@ final class ThreadLoop implements Loop {
   @Override
   public void executeBrief(Runnable task) {
     long start = System.nanoTime();
-    if (queued.get() > 0 || !borrowed.allows(start) || turn.isLocked() || !turn.tryLock()) {
+    if (queued.get() > 0 || !borrowed.allows(start)) {
       execute(task);
-      return;
+    } else if (turn.isHeldByCurrentThread() && lendable > 0) {
+      lendable--;
+      lent.add(task);
+    } else if (turn.isLocked() || !turn.tryLock()) {
+      execute(task);
+    } else {
+      lend(task);
+      borrowed.charge(start, System.nanoTime());
     }
+  }
+
+  /** Runs a task, and the brief ones that it gives, in the turn that this thread has just taken. */
+  private void lend(Runnable first) {
     try {
       if (!executor.isShutdown()) {
-        runOrHalt(task);
+        lendable = MOST_FOLLOWING;
+        for (Runnable task = first; task != null; task = lent.poll()) {
+          runOrHalt(task);
+        }
+        lendable = 0;
       }
     } finally {
       turn.unlock();
     }
-    borrowed.charge(start, System.nanoTime());
   }
 
   @Override

@@ -52,6 +52,23 @@ class ThreadLoopTest {
   }
 
   @Test
+  void aCallerAlsoRunsAFewOfTheBriefTasksThatItsOwnGives() {
+    var threads = new ArrayList<Thread>();
+    var order = new ArrayList<Integer>();
+    loop.executeBrief(() ->
+        IntStream.range(0, 100)
+            .forEach(number ->
+                loop.executeBrief(() -> {
+                  threads.add(Thread.currentThread());
+                  order.add(number);
+                })));
+    loop.close();
+    assertThat(order).hasSize(100).isSorted();
+    assertThat(threads.getFirst()).isEqualTo(Thread.currentThread());
+    assertThat(threads.getLast()).isNotEqualTo(Thread.currentThread());
+  }
+
+  @Test
   void aBriefTaskCancelsATimerThatIsAlreadyDue() {
     var fired = new AtomicBoolean();
     loop.executeBrief(() -> {

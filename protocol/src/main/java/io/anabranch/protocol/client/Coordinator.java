@@ -55,8 +55,10 @@ final class Coordinator {
   SortedMap<Integer, Long> commit(int hottest) {
     Turn itsTurn = steps.size() == 1 ? Turn.LAST : Turn.TOGETHER_UNLESS_HOT;
     var calls = new TreeMap<Integer, CompletableFuture<Vote>>();
-    seenAtFirst.forEach((shard, seen) ->
-        calls.put(shard, ask(shard, shard == hottest ? itsTurn : Turn.TOGETHER, seen)));
+    // Others may be waiting there, so it hears first.
+    calls.put(hottest, ask(hottest, itsTurn, Objects.requireNonNull(seenAtFirst.get(hottest))));
+    seenAtFirst.forEach(
+        (shard, seen) -> calls.computeIfAbsent(shard, _ -> ask(shard, Turn.TOGETHER, seen)));
     collect(calls);
     if (Objects.requireNonNull(votes.get(hottest)).state() == Vote.State.DEFERRED) {
       askLast(hottest);

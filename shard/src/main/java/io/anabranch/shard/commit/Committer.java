@@ -173,7 +173,13 @@ public final class Committer {
     if (transaction.stage() == Stage.ENDED) {
       return CompletableFuture.failedFuture(Transactions.lost());
     }
+    boolean fresh = transaction.stage() == Stage.OPEN;
     transaction.startCommitting();
+    if (fresh && !isBrief(transaction)) {
+      // The request may have borrowed the network's thread.
+      return term.onLoop(CompletableFuture.completedFuture(null))
+          .thenCompose(_ -> whenAdmitted(transaction, votes, log));
+    }
     List<RowChange> changes = List.of();
     CompletableFuture<Void> obstacle;
     try {

@@ -236,11 +236,18 @@ public final class LeaderEndpoints {
     serve(CutRequests.Mark.class, catalog, (leader, request) -> leader.cuts.mark(request));
   }
 
-  /**
-   * Statements work in short turns. One that continues a transaction may first have to undo or
-   * translate all that the transaction wrote.
-   */
+  /** Statements work in short turns, and a commit of many rows goes on in a task of its own. */
   private static boolean isBrief(Request<?> request) {
+    return switch (request) {
+      case CommitRequests.Commit _, CommitRequests.Conclude _ -> true;
+      case StatementRequests.Execute execute when execute.statement().arguments().rows().size() <= 1
+          ->
+          true;
+      default -> beginsWork(request);
+    };
+  }
+
+  private static boolean beginsWork(Request<?> request) {
     return switch (request) {
       case StatementRequests.Autocommit _, StatementRequests.Query _, StampRequests.ReadStamp _ ->
           true;
@@ -353,7 +360,7 @@ public final class LeaderEndpoints {
                       answer.completeExceptionally(
                           new CallException.NotLeader(shard.raft().status().leader()));
                     } else {
-                      if (isBrief(request)) {
+                      if (beginsWork(request)) {
                         present.transactions.stager().noteSmallRequest();
                       }
                       present.serve(

@@ -123,6 +123,11 @@ public final class Term {
     shard.loop().execute(() -> run(task));
   }
 
+  /** Like {@link #later}, for a task that is {@linkplain Loop#executeBrief brief}. */
+  public void laterBrief(Runnable task) {
+    shard.loop().executeBrief(() -> run(task));
+  }
+
   public Loop.Timer schedule(Duration delay, Runnable task) {
     return shard.loop().schedule(delay, () -> run(task));
   }

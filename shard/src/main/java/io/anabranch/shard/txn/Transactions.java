@@ -70,7 +70,7 @@ public final class Transactions {
     this.term = term;
     this.stagedLocks = new StagedLocks(term.shard()::store);
     this.locks =
-        new LockTable(term::later, stagedLocks, term.shard().scheduler().random().nextLong());
+        new LockTable(term::laterBrief, stagedLocks, term.shard().scheduler().random().nextLong());
     this.stager = new Stager(term, locks, stagedLocks, compiler);
     this.earlyReleases = new EarlyReleases(term, locks, stranded -> doom(stranded, stranded()));
     this.saves = new Saves(term, earlyReleases);
