@@ -35,6 +35,7 @@ final class Application {
   private final Duration longestPause;
   private final List<CompletableFuture<?>> users = new ArrayList<>();
   private final Publisher publisher;
+  private CompletableFuture<Void> nextTransfer = new CompletableFuture<>();
   private int connections;
   private boolean merged;
   private boolean stopping;
@@ -54,6 +55,7 @@ final class Application {
     user(this::transfer);
     user(this::transfer);
     user(connection -> note(connection, Ledger.PRODUCTION));
+    user(this::noteAfterTransfer);
     user(this::watchSchema);
     if (world.chance(0.4)) {
       int hot = anyAccount();
@@ -221,6 +223,13 @@ final class Application {
     user(connection -> note(connection, Ledger.PRODUCTION), 15, Duration.ofMillis(3));
   }
 
+  /** Writes the moment that a transfer is acknowledged, when it is likeliest to overtake that. */
+  private void noteAfterTransfer(Connection connection) {
+    Scheduler scheduler = connection.sql.scheduler();
+    scheduler.await(nextTransfer.acceptEither(scheduler.after(longestPause), _ -> {}));
+    note(connection, Ledger.PRODUCTION);
+  }
+
   void noteOnBranch(String branch) {
     client.attempt(branch, sql -> note(new Connection(sql), branch));
   }
@@ -264,6 +273,10 @@ final class Application {
     }
     transfer.outcome = Outcome.COMMITTED;
     transfer.acknowledgedAt = world.nanos();
+    if (transfer.amounts.size() > 1) {
+      nextTransfer.complete(null);
+      nextTransfer = new CompletableFuture<>();
+    }
     if (world.chance(0.3)) {
       // Asking for positions waits for them, and the next statement must do without that too.
       return;
