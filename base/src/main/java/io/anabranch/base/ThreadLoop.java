@@ -40,7 +40,9 @@ final class ThreadLoop implements Loop {
   /** Held while a task runs, on any thread. It orders one task's writes before the next's reads. */
   private final ReentrantLock turn = new ReentrantLock();
 
-  /** What the caller that has the turn runs next, and how much more it may. The turn guards them. */
+  /**
+   * What the caller that has the turn runs next, and how much more it may. The turn guards them.
+   */
   private final Deque<Runnable> lent = new ArrayDeque<>();
 
   private int lendable;

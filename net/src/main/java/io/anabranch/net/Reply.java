@@ -32,6 +32,11 @@ public record Reply(boolean failed, Bytes body) {
   @WireTag(0x5d19e1)
   private record Refused(String reason) implements Failure {}
 
+  // The first failure often comes in a change of leader, when every write waits for it.
+  static {
+    Wire.prepare(Failure.class);
+  }
+
   static Reply of(Throwable thrown) {
     Failure failure =
         switch (Futures.cause(thrown)) {

@@ -33,18 +33,21 @@ public final class GatewayRehearsal {
   /** The JVM first compiles a method after 200 calls. */
   private static final int ROUNDS = 200;
 
+  private static final int ROUNDS_PER_LEADER = 100;
+
   private static final String USER = "rehearsal";
-  private static final NodeId SHARD = new NodeId("rehearsal-shard");
   private static final String TABLE =
       """
       CREATE TABLE t (id bigint, line int, amount int NOT NULL, memo varchar(64), at timestamp,
         PRIMARY KEY (id, line));
       CREATE INDEX ON t (id, memo)\
       """;
+  private static final String UPDATE =
+      "UPDATE t SET amount = amount + 1, memo = 'paid' WHERE id = ? AND line = 1";
   private static final List<String> STATEMENTS =
       List.of(
           "INSERT INTO t VALUES (?, 1, 100, 'memo', now())",
-          "UPDATE t SET amount = amount + 1, memo = 'paid' WHERE id = ? AND line = 1",
+          UPDATE,
           "SELECT amount, memo FROM t WHERE id = ? AND line = 1");
 
   private GatewayRehearsal() {}
@@ -63,18 +66,19 @@ public final class GatewayRehearsal {
     List<Meter> earlier = Metrics.globalRegistry.getMeters();
     var scheduler = new SystemScheduler();
     String password = UUID.randomUUID().toString();
-    List<List<NodeId>> shards = List.of(List.of(SHARD));
+    List<List<NodeId>> shards = EmptyShards.REPLICAS;
     var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
     try (var network = new MemoryNetwork(scheduler)) {
-      EmptyShard.serve(network.join(SHARD, NodeKind.PRODUCTION_SHARD), TABLE, USER, password);
+      var empty = new EmptyShards(network, scheduler);
+      empty.serve(TABLE, USER, password);
       try (Gateway gateway =
               Gateway.start(
                   new Gateway.Settings(address, tls, false, scratch),
-                  new Topology(shards, shards, List.of(SHARD)),
+                  new Topology(shards, shards, shards.getFirst()),
                   network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
                   scheduler);
           Connection client = connect(gateway.port(), tls != null, password)) {
-        return send(client);
+        return send(client) + transfer(client, empty);
       }
     } finally {
       scheduler.shutDown();
@@ -104,6 +108,25 @@ public final class GatewayRehearsal {
           prepared.setLong(1, round);
           rows += prepared.execute() ? 0 : prepared.getUpdateCount();
         }
+      }
+    }
+    return rows;
+  }
+
+  /** Most of these cross shards, and a few meet a change of leader. */
+  private static long transfer(Connection client, EmptyShards shards) throws SQLException {
+    long rows = 0;
+    client.setAutoCommit(false);
+    try (PreparedStatement update = client.prepareStatement(UPDATE)) {
+      for (int round = 0; round < ROUNDS; round++) {
+        if (round % ROUNDS_PER_LEADER == 0) {
+          shards.handOver();
+        }
+        for (int id = round; id < round + 3; id++) {
+          update.setLong(1, id);
+          rows += update.executeUpdate();
+        }
+        client.commit();
       }
     }
     return rows;

@@ -52,7 +52,7 @@ final class LeaderRehearsal {
 
   /** Does once what a leader does seldom: a handover, a cut and a swap, with transactions open. */
   void rareSteps() {
-    statements.transfer(stage::handOver);
+    statements.contend(stage, stage::handOver);
     statements.bulk(BULK_ROWS);
     long cut = ids.incrementAndGet();
     askAll(new CutRequests.Hold(cut));
@@ -68,7 +68,8 @@ final class LeaderRehearsal {
     statements.singleRows();
     statements.transfer(() -> {});
     if (rounds++ % CONTENDED_EVERY == 0) {
-      statements.contend();
+      statements.contend(stage, () -> {});
+      statements.rollBack();
       mirror.ask(0, new FeedRequests.ReadLog(database.positions().getFirst(), 0, 0));
     }
   }

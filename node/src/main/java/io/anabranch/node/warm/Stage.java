@@ -6,6 +6,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
+import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -23,6 +24,7 @@ import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.log.FolderDisk;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Storage;
 import java.io.IOException;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Two throwaway shards inside this process. They share only code with the real ones: their threads
@@ -46,12 +49,15 @@ final class Stage implements java.io.Closeable {
   private static final RaftTuning SMALL_LOG =
       new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20, 2);
 
+  private static final Duration LOOK_AGAIN = Duration.ofNanos(100_000);
+
   private final Path folder;
   private final SystemScheduler scheduler = new SystemScheduler();
   private final Storage storage = Storage.simulated(scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final Map<NodeId, ShardServer> servers = new LinkedHashMap<>();
   private final Router gateway = join(NodeKind.PRODUCTION_GATEWAY);
+  private final Router peer = join(NodeKind.PRODUCTION_SHARD);
 
   Stage(Path folder) {
     this.folder = folder;
@@ -74,6 +80,20 @@ final class Stage implements java.io.Closeable {
   /** Adds the one node of a kind that calls the shards. */
   Router join(NodeKind kind) {
     return new Router(network.join(new NodeId("rehearsal-" + kind), kind), scheduler, SHARDS);
+  }
+
+  /** Starts work on another thread, and returns once so many wait for a lock on the first shard. */
+  CompletableFuture<?> queue(int waiters, Runnable work) {
+    var running =
+        scheduler.offload(() -> {
+          work.run();
+          return Done.DONE;
+        });
+    while (!running.isDone()
+        && peer.ask(0, new PeerRequests.ListWaits()).edges().size() < waiters) {
+      scheduler.sleep(LOOK_AGAIN);
+    }
+    return running;
   }
 
   void handOver() {

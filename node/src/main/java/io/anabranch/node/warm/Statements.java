@@ -19,6 +19,7 @@ import io.anabranch.protocol.sql.Plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A rehearsal's statements on one version of its table, planned as a gateway would plan them. */
@@ -85,16 +86,42 @@ final class Statements {
     transaction.commit();
   }
 
-  /** Has one transaction wait for another's lock on a row, and roll back. */
-  void contend() {
-    Bytes row = newRow(0);
+  /**
+   * Has a transfer and a single update queue for a row that another transfer holds, as they do for
+   * a hot one. Something else is done once they wait.
+   */
+  void contend(Stage stage, Runnable meanwhile) {
+    Bytes hot = newRow(0);
+    Bytes other = newRow(1);
+    Bytes own = newRow(1);
+    session
+        .execute(
+            insert, Map.of(0, one.withRows(List.of(hot)), 1, one.withRows(List.of(other, own))))
+        .close();
     Transaction holder = session.begin();
-    holder.execute(insert, Map.of(0, one.withRows(List.of(row)))).close();
-    Transaction waiter = database.session().begin();
-    Transaction.Running waiting = waiter.start(update, byKey(0, row));
+    holder.execute(update, byKey(0, hot)).close();
+    holder.execute(update, byKey(1, own)).close();
+    var transfer =
+        stage.queue(
+            1,
+            () -> {
+              Transaction next = database.session().begin();
+              next.execute(update, byKey(0, hot)).close();
+              next.execute(update, byKey(1, other)).close();
+              next.commit();
+            });
+    var single = stage.queue(2, () -> database.session().execute(update, byKey(0, hot)).close());
+    meanwhile.run();
     holder.commit();
-    waiting.await().close();
-    waiter.rollback();
+    session.execute(select, byKey(1, other)).close();
+    stage.scheduler().await(CompletableFuture.allOf(transfer, single));
+  }
+
+  /** Writes a row, and rolls back. */
+  void rollBack() {
+    Transaction transaction = session.begin();
+    transaction.execute(insert, Map.of(0, one.withRows(List.of(newRow(0))))).close();
+    transaction.rollback();
   }
 
   /** Inserts many rows at once, and reads the whole table. */

@@ -39,7 +39,14 @@ class LeaderRehearsalTest {
     }
     assertThat(reached)
         .contains(
-            "commit.prepared", "cut.marked", "build.verified", "switch.armed", "switch.swapped");
+            "commit.prepared",
+            "commit.released",
+            "commit.decided",
+            "raft.handing-over",
+            "cut.marked",
+            "build.verified",
+            "switch.armed",
+            "switch.swapped");
   }
 
   @Test

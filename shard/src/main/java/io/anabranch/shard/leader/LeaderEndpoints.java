@@ -240,8 +240,8 @@ public final class LeaderEndpoints {
   private static boolean isBrief(Request<?> request) {
     return switch (request) {
       case CommitRequests.Commit _, CommitRequests.Conclude _ -> true;
-      case StatementRequests.Execute execute when execute.statement().arguments().rows().size() <= 1
-          ->
+      case StatementRequests.Execute execute
+          when execute.statement().arguments().rows().size() <= 1 ->
           true;
       default -> beginsWork(request);
     };
