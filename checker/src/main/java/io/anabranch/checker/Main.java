@@ -68,7 +68,7 @@ public final class Main {
                 history,
                 "check" + Instant.now().getEpochSecond(),
                 seed,
-                new Workload.Load(rate, large, false, false),
+                new Workload.Load(rate, large ? Workload.Extra.IDLE_ROWS : Workload.Extra.NONE),
                 List.of())) {
       System.out.println("recording");
       Instant end = Instant.now().plusSeconds(seconds);
@@ -122,7 +122,7 @@ public final class Main {
               split = ",",
               defaultValue = "plain",
               description =
-                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk, uneven or everyday.")
+                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk, uneven, everyday or reverts.")
           List<Lane.Kind> kinds,
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,

@@ -78,6 +78,14 @@ final class PlantedBugs {
           case SIDE_TABLE_KEEPS_WRITES -> () -> readSide(new Event.SideRow(1, 1, 0, 0));
           case EDITION_AS_COMMANDED -> () -> readSide(new Event.SideRow(1, 0, 1, -1));
           case COLUMN_HAS_ITS_OWN_VALUES -> () -> readSide(new Event.SideRow(1, 0, 0, 7));
+          case REVERT_KEEPS_ROWS, ENUM_AS_DECLARED ->
+              () ->
+                  events.add(
+                      new Event.OrderRead(
+                          end.span(), List.of(new Event.Order(1, 1, 0, "unheard of", 0, 0))));
+          case MISFIT_BLOCKS_REVERT -> () -> events.add(new Event.RevertAgainstMisfit("b", false));
+          case RESTART_WAITS_FOR_PEERS ->
+              () -> events.add(new Event.Restarted("production-1", List.of("production-2")));
           case TOTALS_CONSERVED ->
               () ->
                   changeAccount(

@@ -3,8 +3,8 @@ package io.anabranch.checker.check;
 import io.anabranch.checker.history.Event;
 
 /**
- * Checks what single faults noted: overloads, resumed copies, leftovers, returned machines and
- * packets.
+ * Checks what single faults noted: overloads, resumed copies, leftovers, restarts, returned
+ * machines and packets.
  */
 final class AftermathChecks {
   private AftermathChecks() {}
@@ -30,6 +30,9 @@ final class AftermathChecks {
     }
     for (var returned : events.all(Event.Returned.class)) {
       findings.require(!returned.admitted(), Rule.REPLACED_MACHINE_STAYS_OUT, returned);
+    }
+    for (var restarted : events.all(Event.Restarted.class)) {
+      findings.require(restarted.down().isEmpty(), Rule.RESTART_WAITS_FOR_PEERS, restarted);
     }
     for (var overheard : events.all(Event.Overheard.class)) {
       findings.require(

@@ -27,6 +27,11 @@ public enum Rule {
   EDITION_AS_COMMANDED,
   /** A column that is added again starts with its default, and a revert brings back the old one. */
   COLUMN_HAS_ITS_OWN_VALUES,
+  /** Inserts, deletes, new keys and values outlive rewrites, changed enums and their reverts. */
+  REVERT_KEEPS_ROWS,
+  /** An enum's values have the names and the order that the table's schema gives them. */
+  ENUM_AS_DECLARED,
+  MISFIT_BLOCKS_REVERT,
   TOTALS_CONSERVED,
   /** Production's reads and writes of each key fit one order that respects real time. */
   LINEARIZABLE,
@@ -64,6 +69,8 @@ public enum Rule {
   FAILOVER_GIVES_NO_ERROR,
   /** A clean restart of a production replica fails no write, and no read of under ten seconds. */
   RESTART_GIVES_NO_ERROR,
+  /** A rolling restart touches no node while another of production's replicas is down. */
+  RESTART_WAITS_FOR_PEERS,
   /** A transaction that was idle when its leader was lost goes on. */
   IDLE_TRANSACTION_SURVIVES,
   /** Overload is served slowly or refused as a limit, and past a limit it is refused. */

@@ -21,7 +21,7 @@ final class ServiceChecks {
   private static final String LEADER_LOSS =
       "(kill|pause|isolate|power loss on|replace) production leader( after .*)?";
   private static final int LEADER_LOSS_MILLIS = 1000;
-  private static final String PLANNED_RESTART = "restart production (leader|follower).*";
+  private static final String PLANNED_RESTART = "restart production (leader|follower|replicas).*";
   private static final int PLANNED_RESTART_MILLIS = 100;
   private static final int CURSOR_GRACE_MILLIS = 10_000;
 
@@ -195,21 +195,33 @@ final class ServiceChecks {
     }
   }
 
-  /** A transaction on a side table or the hot row may be overtaken by a side table's swap. */
+  /** A transaction on a side table, the orders or the hot row may be overtaken by an edition. */
   void checkSideErrors() {
     for (var write : events.all(Event.SideWrite.class)) {
+      checkSideError(write, write.attempt(), write.ids().size() == 1);
+    }
+    for (var write : events.all(Event.OrderWrite.class)) {
       Event.Attempt attempt = write.attempt();
-      Failure failure = attempt.failure();
-      boolean lone = write.ids().size() == 1;
-      checkError(Event.PRODUCTION, attempt, false, lone ? "" : overtaken(attempt));
+      checkSideError(write, attempt, write.changes().size() == 1);
       findings.require(
-          !lone || failure == null || mayOutlastFailover(attempt.span(), failure),
-          Rule.FAILOVER_GIVES_NO_ERROR,
+          attempt.failure() == null
+              || !onlyRestarts(attempt.span())
+              || attempt.failure().sqlState().equals(overtaken(attempt)),
+          Rule.RESTART_GIVES_NO_ERROR,
           write);
     }
     for (var write : events.all(Event.HotWrite.class)) {
       checkError(Event.PRODUCTION, write.attempt(), false, overtaken(write.attempt()));
     }
+  }
+
+  private void checkSideError(Event write, Event.Attempt attempt, boolean lone) {
+    Failure failure = attempt.failure();
+    checkError(Event.PRODUCTION, attempt, false, lone ? "" : overtaken(attempt));
+    findings.require(
+        !lone || failure == null || mayOutlastFailover(attempt.span(), failure),
+        Rule.FAILOVER_GIVES_NO_ERROR,
+        write);
   }
 
   private String overtaken(Event.Attempt attempt) {
@@ -269,13 +281,10 @@ final class ServiceChecks {
 
   void checkStalls() {
     for (var write : events.all(Event.SideWrite.class)) {
-      Span span = write.attempt().span();
-      findings.require(
-          write.ids().size() > 1
-              || span.millis() <= LONGEST_BLOCK_MILLIS
-              || duringFault(span, true),
-          Rule.NO_WRITE_BLOCKED,
-          write);
+      checkStall(write, write.attempt().span(), write.ids().size() == 1);
+    }
+    for (var write : events.all(Event.OrderWrite.class)) {
+      checkStall(write, write.attempt().span(), write.changes().size() == 1);
     }
     for (Write write : blockedWrites()) {
       findings.require(
@@ -288,6 +297,13 @@ final class ServiceChecks {
           "(merging:",
           duringSwap(write.slowest()) + ")");
     }
+  }
+
+  private void checkStall(Event write, Span span, boolean lone) {
+    findings.require(
+        !lone || span.millis() <= LONGEST_BLOCK_MILLIS || duringFault(span, true),
+        Rule.NO_WRITE_BLOCKED,
+        write);
   }
 
   /** Checks the two faults whose cost is promised. */

@@ -1,7 +1,6 @@
 package io.anabranch.checker.check;
 
 import io.anabranch.checker.history.Event;
-import io.anabranch.checker.history.Event.Edition;
 import io.anabranch.checker.history.Event.Outcome;
 import io.anabranch.checker.history.Event.SideRead;
 import io.anabranch.checker.history.Event.SideRow;
@@ -14,12 +13,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /** Checks the side tables across their merges and reverts, and the hot row's writers. */
 final class SideChecks {
   private final Findings findings;
-  private final Map<String, List<Edition>> editions;
+  private final Editions editions;
   private final Map<Key, Writes> writes = new HashMap<>();
 
   private record Key(String table, int id) {}
@@ -38,7 +36,7 @@ final class SideChecks {
 
   private SideChecks(Events events, Findings findings) {
     this.findings = findings;
-    editions = events.all(Edition.class).stream().collect(Collectors.groupingBy(Edition::table));
+    editions = new Editions(events);
   }
 
   static void check(Events events, Findings findings) {
@@ -55,9 +53,7 @@ final class SideChecks {
             .formatted(
                 BulkChecks.outcomes(events.all(SideWrite.class).stream().map(SideWrite::attempt)),
                 events.all(SideRead.class).size(),
-                Verdict.tally(
-                    events.all(Edition.class).stream()
-                        .map(edition -> edition.byRevert() ? "reverts" : "merges")),
+                Editions.tally(events),
                 events.all(Event.Command.class).stream()
                     .filter(run -> run.exitCode() == 0 && run.arguments().contains("resume"))
                     .filter(run -> run.arguments().getFirst().equals("merge"))
@@ -96,7 +92,8 @@ final class SideChecks {
                 && row.version() <= earlier.sent.lastEntry().getValue(),
             Rule.SIDE_TABLE_KEEPS_WRITES,
             write);
-        findings.require(isCurrent(write.table(), row, span), Rule.EDITION_AS_COMMANDED, write);
+        findings.require(
+            editions.allow(write.table(), row.edition(), span), Rule.EDITION_AS_COMMANDED, write);
         earlier.acknowledged.put(span.end(), row.version());
         earlier.editions.put(row.version(), row.edition());
       }
@@ -127,7 +124,10 @@ final class SideChecks {
           row,
           where);
       findings.require(
-          isCurrent(read.table(), row, read.span()), Rule.EDITION_AS_COMMANDED, row, where);
+          editions.allow(read.table(), row.edition(), read.span()),
+          Rule.EDITION_AS_COMMANDED,
+          row,
+          where);
       findings.require(hasItsNote(row, made), Rule.COLUMN_HAS_ITS_OWN_VALUES, row, where);
     }
   }
@@ -147,18 +147,6 @@ final class SideChecks {
         || (Math.max(last, 0) < row.note()
             && row.note() <= row.version()
             && !made.editions.containsKey(row.note()));
-  }
-
-  private boolean isCurrent(String table, SideRow row, Span span) {
-    boolean possible = row.edition() == 0;
-    for (Edition edition : editions.getOrDefault(table, List.of())) {
-      boolean same = edition.number() == row.edition();
-      possible =
-          edition.span().end() < span.start()
-              ? same
-              : possible || (same && edition.span().overlaps(span));
-    }
-    return possible;
   }
 
   private Writes writesOf(String table, int id) {

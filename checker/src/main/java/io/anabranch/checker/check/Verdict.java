@@ -26,6 +26,7 @@ public record Verdict(Findings findings, String summary) {
     AftermathChecks.check(events, findings);
     BulkChecks.check(events, findings);
     SideChecks.check(events, findings);
+    OrderChecks.check(events, findings);
     var service = new ServiceChecks(events, findings);
     service.checkErrors();
     service.checkCopies();
@@ -41,6 +42,7 @@ public record Verdict(Findings findings, String summary) {
         counts(events, service)
             + BulkChecks.summary(events)
             + SideChecks.summary(events)
+            + OrderChecks.summary(events)
             + pauses(events, service)
             + new Stalls(events).describe(service.overLimit()));
   }

@@ -116,6 +116,10 @@ final class Cluster implements AutoCloseable {
     return folder.resolve("failpoints").resolve(side.toString());
   }
 
+  Path restartRequests() {
+    return folder.resolve("restarts");
+  }
+
   /** Finds a node in the role. A follower is one that leads as little as possible. */
   Machine find(Role role, RandomGenerator random) {
     int shard = role.side() == Side.CONTROL ? 0 : random.nextInt(shards());

@@ -24,6 +24,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
       "(kill|pause|isolate|power loss on) ((production|branch|control) leader|production gateway|everything)"
           + "|(empty disk on|restart) (production|branch) leader|log trimmed while the branch cluster is down"
           + "|crash at (catalog.)?switch.(armed|decided) in .*";
+  private static final String EMPTIED = "empty disk on (production|branch) leader";
   private static final String IN_A_COPY =
       ".* at (build|seed|transfer|store).*|(empty disk on|replace) (production|branch) .*";
 
@@ -44,11 +45,23 @@ public record Lane(List<Kind> kinds, int number, long seed) {
      * Merges overlap, pause and are reverted, beside a hot row and on two gateways. Many faults
      * strike two nodes.
      */
-    EVERYDAY;
+    EVERYDAY,
+    /**
+     * Rewrites and changes of an enum are merged and reverted, beside commits larger than the log's
+     * retention. Half its faults land in a revert, and others are rolling restarts.
+     */
+    REVERTS;
 
     Workload.Load load() {
       return new Workload.Load(
-          this == PEAK ? PEAK_RATE : 0, this == LARGE, this == BULK, this == EVERYDAY);
+          this == PEAK ? PEAK_RATE : 0,
+          switch (this) {
+            case PLAIN, TLS, PEAK, UNEVEN -> Workload.Extra.NONE;
+            case LARGE -> Workload.Extra.IDLE_ROWS;
+            case BULK -> Workload.Extra.BULK;
+            case EVERYDAY -> Workload.Extra.EVERYDAY;
+            case REVERTS -> Workload.Extra.REVERTS;
+          });
     }
 
     /** Only the optimizing compiler has the processor's instructions for encryption. */
@@ -73,6 +86,10 @@ public record Lane(List<Kind> kinds, int number, long seed) {
                   Scenario.matching(LargeCommits.all(), only), Scenario.matching(all, ABRUPT));
           case EVERYDAY ->
               alternate(Scenario.matching(Together.all(), only), Scenario.matching(all, ABRUPT));
+          case REVERTS ->
+              alternate(
+                  Scenario.matching(Reverts.all(), only),
+                  Scenario.matching(besideReverts(all), only));
           case UNEVEN -> endless(Scenario.matching(UnevenReplicas.all(), only), ownSeed());
           case LARGE ->
               alternate(
@@ -97,7 +114,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
 
   int shards() {
     return switch (kind()) {
-      case PLAIN, TLS, BULK, EVERYDAY -> 2 + number % 3;
+      case PLAIN, TLS, BULK, EVERYDAY, REVERTS -> 2 + number % 3;
       case UNEVEN -> 1 + number % 3;
       case PEAK -> 2;
       case LARGE -> 1;
@@ -106,6 +123,12 @@ public record Lane(List<Kind> kinds, int number, long seed) {
 
   long ownSeed() {
     return seed * 1000 + number;
+  }
+
+  private static List<Scenario> besideReverts(List<Scenario> all) {
+    return Stream.of(RollingRestarts.all(), LargeCommits.all(), Scenario.matching(all, EMPTIED))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /**

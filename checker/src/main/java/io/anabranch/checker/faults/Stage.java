@@ -5,6 +5,7 @@ import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
 import io.anabranch.checker.workload.Cycles;
 import io.anabranch.checker.workload.Cycles.Course;
+import io.anabranch.checker.workload.OrderMerges;
 import io.anabranch.checker.workload.Patience;
 import io.anabranch.checker.workload.Tool;
 import io.anabranch.checker.workload.Workload;
@@ -59,6 +60,10 @@ public final class Stage {
 
   Cycles cycles() {
     return workload.cycles();
+  }
+
+  OrderMerges orderMerges() {
+    return workload.orderMerges();
   }
 
   void note(Event event) {

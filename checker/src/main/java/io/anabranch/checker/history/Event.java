@@ -122,6 +122,59 @@ public sealed interface Event {
   /** Within the span, a merge or a revert gave a side table this edition of its schema. */
   record Edition(String table, int number, Span span, boolean byRevert) implements Event {}
 
+  /**
+   * A row of the orders.
+   *
+   * @param born tells it from all others, whatever key it has
+   */
+  record Order(int born, int id, long price, String state, int note, int edition) {
+    /** What an {@link Edition} of the orders calls their table. */
+    public static final String TABLE = "orders";
+  }
+
+  /**
+   * What an edition of the orders shows.
+   *
+   * @param surcharge what rewrites have added to each price
+   * @param states in their declared order
+   * @param renamed the present name of {@link OrderChange#RENAMED}
+   */
+  record OrderSchema(int edition, long surcharge, List<String> states, String renamed)
+      implements Event {}
+
+  /** What a statement makes of an order. Each update adds one to its version and its price. */
+  record OrderChange(int born, int id, int version, String state) {
+    public static final int NO_KEY = -1;
+    public static final String RENAMED = "middle";
+
+    public boolean deletes() {
+      return id == NO_KEY;
+    }
+
+    public int note() {
+      return version + 1;
+    }
+  }
+
+  /** A commit on the orders: one statement for each change. */
+  record OrderWrite(Attempt attempt, List<OrderChange> changes, List<Order> returned)
+      implements Event {}
+
+  /** One query of all orders in production, sorted by state. */
+  record OrderRead(Span span, List<Order> rows) implements Event {}
+
+  /**
+   * The same query, on a branch that caught up and was paused within {@code cut}.
+   *
+   * @param likeProduction whether production has that edition too, and so the same notes
+   */
+  record BranchOrders(
+      String database, Span cut, int edition, boolean likeProduction, List<Order> rows)
+      implements Event {}
+
+  /** A revert while production held a row that the old schema does not allow. */
+  record RevertAgainstMisfit(String branch, boolean refused) implements Event {}
+
   /** A write on a branch, which sets an account's owner to the write's id. */
   record OwnWrite(
       String database,
@@ -209,6 +262,9 @@ public sealed interface Event {
 
   /** The bytes of the files that a long copy ended with, and of those that predate a late crash. */
   record Resumed(String work, long madeBytes, long keptBytes) implements Event {}
+
+  /** The command {@code restart} touched a node while these others of production were down. */
+  record Restarted(String node, List<String> down) implements Event {}
 
   /** Whether a machine that had been replaced got back into the cluster, when it was started. */
   record Returned(String node, boolean admitted) implements Event {}

@@ -23,11 +23,11 @@ final class Bulk {
   private final List<Event.Attempt> definitions = new ArrayList<>();
   private int branches;
 
-  Bulk(Commands commands, Tables tables, History history, int shards) {
+  Bulk(Commands commands, Tables tables, History history, LargeTable large) {
     this.commands = commands;
     this.tables = tables;
     this.history = history;
-    large = new LargeTable(tables, history, shards);
+    this.large = large;
   }
 
   /** Creates the tables and gives the crew its clients. */
@@ -49,17 +49,6 @@ final class Bulk {
     new Purses(Event.PRODUCTION, url, tables.named("@purses"), history).start(crew, random.split());
     SplittableRandom seeds = random.split();
     crew.repeat("resetter", 0, () -> resetOneBranch(seeds.split()), () -> {});
-  }
-
-  /** Reads the large table once every writer has stopped. */
-  void countAtRest(URI url) {
-    try (var session = new Session(url)) {
-      Patience.until(
-          "a count at rest",
-          () ->
-              large.count(Event.PRODUCTION, session, false)
-                  && large.count(Event.PRODUCTION, session, true));
-    }
   }
 
   private void startCounting(String database, URI url, Crew crew, SplittableRandom paths) {

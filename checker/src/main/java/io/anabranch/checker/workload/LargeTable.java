@@ -3,24 +3,22 @@ package io.anabranch.checker.workload;
 import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
+import java.net.URI;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 
 /** A table that every write changes whole, which makes each of them a large commit. */
 final class LargeTable {
-  /** With an index, this many make a transaction large on each shard. */
-  private static final int ROWS_PER_SHARD = 10_000;
-
   private final Tables tables;
   private final History history;
   private final int rows;
   private int updates;
 
-  LargeTable(Tables tables, History history, int shards) {
+  LargeTable(Tables tables, History history, int rows) {
     this.tables = tables;
     this.history = history;
-    rows = ROWS_PER_SHARD * shards;
+    this.rows = rows;
   }
 
   void create(Session session) throws SQLException {
@@ -69,6 +67,15 @@ final class LargeTable {
     } catch (SQLException e) {
       failed(database, session, start, e);
       return false;
+    }
+  }
+
+  /** Reads the table once every writer has stopped. */
+  void countAtRest(URI url) {
+    try (var session = new Session(url)) {
+      Patience.until(
+          "a count at rest",
+          () -> count(Event.PRODUCTION, session, false) && count(Event.PRODUCTION, session, true));
     }
   }
 

@@ -9,7 +9,9 @@ import java.net.URI;
 import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,12 @@ public final class Workload implements AutoCloseable {
   private static final int SIDE_TABLES = 2;
   private static final int HICCUP_MILLIS = 30;
   private static final int PAUSE_MILLIS = 20;
+
+  /** With an index, this many rows a shard make a transaction large. */
+  private static final int LARGE_COMMIT_ROWS = 10_000;
+
+  /** This many are more than the long suite's log retains. */
+  private static final int HUGE_COMMIT_ROWS = 100_000;
 
   /** The crowd gathers over this long, while the nodes compile their code. */
   private static final int RAMP_MILLIS = 15_000;
@@ -40,19 +48,34 @@ public final class Workload implements AutoCloseable {
   private final Crew clients;
   private final Crew control;
   private final Cycles cycles;
-  private final @Nullable Bulk bulk;
+  private final @Nullable LargeTable large;
+  private final @Nullable OrderMerges orderMerges;
   private final @Nullable HotRow hotRow;
 
   /**
    * How much a run asks of the cluster.
    *
    * @param rate single-row writes a second on each shard, on top of the ordinary clients'
-   * @param large whether each shard gets some hundred megabytes of idle rows
-   * @param bulk whether large commits, DDL with rows, sums and resets run too
-   * @param everyday whether side tables are merged and reverted meanwhile, beside a hot row and a
-   *     branch that is rebased by itself
    */
-  public record Load(int rate, boolean large, boolean bulk, boolean everyday) {}
+  public record Load(int rate, Extra extra) {}
+
+  /** What a run has beside the ordinary clients. */
+  public enum Extra {
+    NONE,
+    /** Some hundred megabytes on each shard. */
+    IDLE_ROWS,
+    /** Large commits, DDL with rows, sums and resets. */
+    BULK,
+    /**
+     * Side tables that are merged and reverted, a hot row, and a branch that is rebased by itself.
+     */
+    EVERYDAY,
+    /**
+     * The orders, and huge commits. Their merges take the place of the cycles, whose branches each
+     * rewrite would hold.
+     */
+    REVERTS
+  }
 
   /**
    * Creates the tables and starts the clients.
@@ -65,7 +88,8 @@ public final class Workload implements AutoCloseable {
       throws SQLException {
     this.tool = tool;
     this.history = history;
-    tables = new Tables(prefix, ACCOUNTS, load.large(), load.bulk());
+    Extra extra = load.extra();
+    tables = new Tables(prefix, ACCOUNTS, extra == Extra.IDLE_ROWS, extra == Extra.BULK);
     var commands = new Commands(tool, history);
     url = commands.url(Event.PRODUCTION);
     gateways =
@@ -92,20 +116,38 @@ public final class Workload implements AutoCloseable {
     }
     startReaders(random.split());
     clients.repeat("loader", 0, loader::step, loader::close);
-    bulk = load.bulk() ? new Bulk(commands, tables, history, shards) : null;
-    if (bulk != null) {
-      bulk.start(url, clients, random.split());
+    switch (extra) {
+      case BULK -> {
+        large = new LargeTable(tables, history, LARGE_COMMIT_ROWS * shards);
+        new Bulk(commands, tables, history, large).start(url, clients, random.split());
+        orderMerges = null;
+      }
+      case REVERTS -> {
+        large = new LargeTable(tables, history, HUGE_COMMIT_ROWS * shards);
+        orderMerges = startReverts(large, commands, random.split());
+      }
+      default -> {
+        large = null;
+        orderMerges = null;
+      }
     }
-    hotRow = load.everyday() ? new HotRow(tables, history) : null;
+    hotRow = extra == Extra.EVERYDAY ? new HotRow(tables, history) : null;
     if (hotRow != null) {
       startEveryday(hotRow, commands, random.split());
     }
-    cycles = new Cycles(commands, tables, history, connect(), random.split(), load.everyday());
-    control.repeat("cycles", 0, cycles::runOne, cycles::finish);
+    cycles =
+        new Cycles(commands, tables, history, connect(), random.split(), extra == Extra.EVERYDAY);
+    if (orderMerges == null) {
+      control.repeat("cycles", 0, cycles::runOne, cycles::finish);
+    }
   }
 
   public Cycles cycles() {
     return cycles;
+  }
+
+  public OrderMerges orderMerges() {
+    return Objects.requireNonNull(orderMerges);
   }
 
   public Tool tool() {
@@ -130,8 +172,8 @@ public final class Workload implements AutoCloseable {
       List<Long> positions = last.positions(Span.now());
       last.readCut(positions, false);
       last.readCut(positions, true);
-      if (bulk != null) {
-        bulk.countAtRest(url);
+      if (large != null) {
+        large.countAtRest(url);
       }
       if (hotRow != null) {
         hotRow.readAtRest(url);
@@ -160,6 +202,39 @@ public final class Workload implements AutoCloseable {
       var merges = new SideMerges(side, moreEdits, commands, tables, seeds.split());
       control.repeat("side merges", 0, merges::runOne, () -> {});
     }
+  }
+
+  private OrderMerges startReverts(LargeTable huge, Commands commands, SplittableRandom seeds)
+      throws SQLException {
+    var orders = new Orders(tables.named("@orders"), history);
+    var merges = new OrderMerges(orders, huge, commands, tables, history, url, seeds.split());
+    try (var session = new Session(url)) {
+      merges.create(session);
+      huge.create(session);
+    }
+    repeat("order writer", 10, seeds.split(), orders::write);
+    repeat(
+        "order reader",
+        500,
+        seeds.split(),
+        (session, paths) -> orders.readProduction(session, paths.nextBoolean()));
+    repeat("huge writer", 15_000, seeds.split(), (session, _) -> huge.update(session));
+    repeat(
+        "huge reader",
+        2000,
+        seeds.split(),
+        (session, paths) -> huge.count(Event.PRODUCTION, session, paths.nextBoolean()));
+    control.repeat("order merges", 0, merges::runOne, merges::close);
+    return merges;
+  }
+
+  private void repeat(
+      String name,
+      long pauseMillis,
+      RandomGenerator random,
+      BiConsumer<Session, RandomGenerator> step) {
+    var session = new Session(url);
+    clients.repeat(name, pauseMillis, () -> step.accept(session, random), session::close);
   }
 
   private void startTraffic(RandomGenerator random) {
