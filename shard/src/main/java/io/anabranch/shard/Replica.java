@@ -106,7 +106,18 @@ final class Replica implements ShardHost, LocalShard {
   /** Runs on the loop, so that nothing else meets a replica that is half made. */
   void start(Function<ShardHost, ShardRole> roles, RaftOpener opener) {
     role = roles.apply(this);
-    applier = new Applier(state, role, digests, versions);
+    applier =
+        new Applier(
+            state,
+            role,
+            digests,
+            versions,
+            task ->
+                scheduler()
+                    .offload(() -> {
+                      task.run();
+                      return true;
+                    }));
     load();
     watchDisk();
     expireVersions();

@@ -1,7 +1,6 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +21,11 @@ public interface Batch {
 
   void deleteMeta(Bytes key);
 
-  /** Sets entries of a scratch, and makes the scratch if it is new. The caller picks the id. */
-  void putScratch(long scratch, Iterable<Map.Entry<Bytes, Bytes>> entries);
+  /**
+   * Sets entries of a scratch, and makes the scratch if it is new. The caller picks the id. It is
+   * quickest if they are in order.
+   */
+  void putScratch(long scratch, PackedEntries entries);
 
   /** Removes a whole scratch in constant time. Its disk is freed in the background. */
   void dropScratch(long scratch);

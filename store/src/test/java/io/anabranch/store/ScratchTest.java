@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,11 +14,15 @@ class ScratchTest {
 
   @TempDir Path folder;
 
+  private static PackedEntries entry(String value) {
+    return new PackedEntries.Builder(0).add(Bytes.EMPTY, KEY, Bytes.utf8(value)).build();
+  }
+
   @Test
   void aScratchOutlivesASweepAndACrashAndADroppedOneStaysInItsSnapshots() {
     try (var replica = new Replica(folder.resolve("store"))) {
-      replica.apply(batch -> batch.putScratch(1, Map.of(KEY, Bytes.utf8("one")).entrySet()));
-      replica.apply(batch -> batch.putScratch(2, Map.of(KEY, Bytes.utf8("two")).entrySet()));
+      replica.apply(batch -> batch.putScratch(1, entry("one")));
+      replica.apply(batch -> batch.putScratch(2, entry("two")));
       var swept = new AtomicBoolean();
       Failpoints.listen(name -> swept.compareAndSet(false, name.equals("store.sweep")));
       try (Snapshot earlier = replica.ask(Store::snapshot)) {

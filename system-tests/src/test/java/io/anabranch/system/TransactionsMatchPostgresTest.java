@@ -103,7 +103,14 @@ class TransactionsMatchPostgresTest {
         "1 UPDATE t SET k = k + 10; 2& UPDATE t SET v = v + 1; 1 COMMIT; 2&",
         "1 UPDATE t SET v = 0; 1 INSERT INTO t SELECT n, 9, 9, 9 FROM generate_series(1, 8) n; 2& DELETE FROM t; 1 COMMIT; 2&",
         "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",
-        "1 UPDATE t SET v = 0; 2& UPDATE t SET v = v + 1; 1 SELECT 1 / (v - v) FROM t; 2&");
+        "1 UPDATE t SET v = 0; 2& UPDATE t SET v = v + 1; 1 SELECT 1 / (v - v) FROM t; 2&",
+        "1 INSERT INTO t SELECT 1, n, n, n FROM generate_series(10, 3000) n; 2& INSERT INTO t VALUES (1, 2999, 9, 9); 1 COMMIT; 2&",
+        "1 INSERT INTO t VALUES (1, 9, 2000, 9); 2& INSERT INTO t SELECT 1, n, n, n FROM generate_series(10, 3000) n; 1 ROLLBACK; 2&",
+        "1 INSERT INTO t VALUES (1, 2000, 9, 9); 2& INSERT INTO t SELECT 1, n, n, n FROM generate_series(10, 3000) n; 1 COMMIT; 2&",
+        "1 SAVEPOINT s; 1 INSERT INTO t SELECT 1, n, n, n FROM generate_series(10, 3000) n; 2& INSERT INTO t VALUES (1, 9, 2999, 9); 1 ROLLBACK TO s; 2&; 1 INSERT INTO t SELECT 1, n, n, n FROM generate_series(10, 2000) n",
+        "1 INSERT INTO t SELECT 1, n, n, n FROM generate_series(10, 1000) n; 1 SAVEPOINT s; 1 INSERT INTO t SELECT 1, n, -n, n FROM generate_series(1000, 2000) n; 1 ROLLBACK TO s; 1 INSERT INTO t SELECT 1, n, 3000 - n, n FROM generate_series(1001, 2000) n; 1 ROLLBACK TO s; 1 SELECT id FROM t WHERE k = 1 AND v > 990 ORDER BY v, id",
+        "1 INSERT INTO t SELECT 1, n, 1001 - n, n FROM generate_series(3, 1000) n; 2 INSERT INTO t SELECT 1, n, n - n % 1500 / 1499, n FROM generate_series(1001, 2000) n",
+        "1 DELETE FROM t WHERE k = 1; 1 INSERT INTO t SELECT 1, n, n, n FROM generate_series(1, 1000) n; 1 UPDATE t SET v = v + 1 WHERE k = 1 AND u > 900; 2 INSERT INTO t SELECT 1, n, NULL, n FROM generate_series(1001, 2000) n");
   }
 
   @ParameterizedTest

@@ -55,6 +55,12 @@ public final class CopyIn {
   /** One batch is being filled and one is on its way, and each takes about twice its bytes. */
   private static final int HEAP_PER_BATCH_BYTE = 4;
 
+  /**
+   * A long load's batches grow so much, if memory is spare, so that shards can fill their pieces.
+   */
+  private static final int GROWTH = 8;
+
+  private static final int BATCHES_OF_A_SHORT_LOAD = 8;
   private static final int SHOWN_CHARACTERS = 100;
 
   private record Sent(RowBatch batch, Transaction.Running running) {}
@@ -70,6 +76,7 @@ public final class CopyIn {
 
   private @Nullable Sent sent;
   private long count;
+  private long batchBytes;
 
   public CopyIn(Session session, Copy.In statement) {
     Schema schema = session.database().refreshSchema();
@@ -111,16 +118,25 @@ public final class CopyIn {
                 .toList());
     try (memory;
         Execution execution = new Execution(session, slots, List.of())) {
-      memory.reserve(HEAP_PER_BATCH_BYTE * RowBatch.fullBytes(execution.shardCount()), "COPY");
-      load(records, defaults, execution);
+      batchBytes = RowBatch.fullBytes(execution.shardCount());
+      memory.reserve(HEAP_PER_BATCH_BYTE * batchBytes, "COPY");
+      load(records, defaults, execution, memory);
       records.drain();
       session.work().noteTablesUsed(plan.schemaVersion());
       return count;
     }
   }
 
-  private void load(RecordReader records, List<Formula> defaults, Execution execution) {
+  private void load(
+      RecordReader records,
+      List<Formula> defaults,
+      Execution execution,
+      MemoryBudget.Account memory) {
+    long batches = 0;
     for (boolean more = true; more; ) {
+      if (batches++ == BATCHES_OF_A_SHORT_LOAD) {
+        growBatches(memory);
+      }
       RowBatch batch = new RowBatch(target, execution.shardCount());
       try {
         more = fill(batch, records, defaults, execution);
@@ -137,6 +153,13 @@ public final class CopyIn {
     awaitSent();
   }
 
+  private void growBatches(MemoryBudget.Account memory) {
+    long more = Math.min(RowBatch.MOST_BYTES, GROWTH * batchBytes) - batchBytes;
+    if (more > 0 && memory.reserveIfSpare(HEAP_PER_BATCH_BYTE * more)) {
+      batchBytes += more;
+    }
+  }
+
   /** Returns whether the batch was full before the data ended. */
   private boolean fill(
       RowBatch batch, RecordReader records, List<Formula> defaults, Execution execution) {
@@ -150,7 +173,7 @@ public final class CopyIn {
       if (records.line == 0 && options.header() != Copy.Header.NONE && !readHeader(records)) {
         return false;
       }
-      while (!batch.isFull() && records.next()) {
+      while (batch.bytes() < batchBytes && records.next()) {
         execution.checkCancelled();
         parse(records, values);
         for (int position : defaulted) {
@@ -158,7 +181,7 @@ public final class CopyIn {
         }
         batch.add(row, records.line);
       }
-      return batch.isFull();
+      return batch.bytes() >= batchBytes;
     } catch (SqlException e) {
       throw located(e, records.line, "");
     }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowBatch {
   private static final int BYTES_PER_SHARD = 128 * 1024;
-  private static final int MOST_BYTES = 2 << 20;
+  public static final int MOST_BYTES = 2 << 20;
 
   /** What is worked out once for a table. */
   public static final class Target {

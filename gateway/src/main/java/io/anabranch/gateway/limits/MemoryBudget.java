@@ -8,9 +8,11 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class MemoryBudget {
   private static final long GRAIN_BYTES = 64 * 1024;
 
+  private final long totalBytes;
   private final AtomicLong free;
 
   public MemoryBudget(long bytes) {
+    this.totalBytes = bytes;
     this.free = new AtomicLong(bytes);
   }
 
@@ -42,6 +44,11 @@ public final class MemoryBudget {
       }
       used += bytes;
       return true;
+    }
+
+    /** Counts bytes that only buy speed, if three quarters of the budget would stay free. */
+    public boolean reserveIfSpare(long bytes) {
+      return free.get() - bytes >= totalBytes / 4 * 3 && tryReserve(bytes);
     }
 
     public void reserve(long bytes, String purpose) {

@@ -50,11 +50,20 @@ public final class Reads {
     this.past = new PastViews(term);
   }
 
+  /** Returns what must happen before a statement can run, or null. */
+  @Nullable CompletableFuture<Void> obstacle(
+      Statement statement, @Nullable ShardTransaction transaction) {
+    CompletableFuture<Void> switching = switchToAwait(statement, transaction);
+    return switching != null || transaction == null
+        ? switching
+        : transactions.unsettled(transaction);
+  }
+
   /**
-   * Returns what must happen before a statement can run, or null. A schema newer than this shard's
+   * Returns the swap that a statement must wait for, or null. A schema newer than this shard's
    * proves that the armed attempt was decided COMMIT, since only a shard that swapped can show it.
    */
-  @Nullable CompletableFuture<Void> obstacle(
+  @Nullable CompletableFuture<Void> switchToAwait(
       Statement statement, @Nullable ShardTransaction transaction) {
     if (statement.schemaVersion() > term.database(statement.database()).schema().version()) {
       return gates.swapOnProof(statement.database());
@@ -63,8 +72,7 @@ public final class Reads {
       return null;
     }
     transaction.requireAlive();
-    CompletableFuture<Void> reset = gates.resetUnderWay(statement.database());
-    return reset != null ? reset : transactions.unsettled(transaction);
+    return gates.resetUnderWay(statement.database());
   }
 
   /** Returns the newest committed rows. */

@@ -77,6 +77,11 @@ final class RowWork {
     return affected;
   }
 
+  /** Counts rows that were inserted in another way. */
+  void inserted(int rows) {
+    count += rows;
+  }
+
   boolean exists(Bytes key) {
     return table.current(key) != null;
   }

@@ -16,6 +16,7 @@ import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Load;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
@@ -46,12 +47,13 @@ final class RunningStatement implements ShardTransaction.Running {
   private final Origin origin;
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
   private @Nullable RowWork work;
+  private @Nullable Load load;
   private Loop.@Nullable Timer lockTimer;
   private @Nullable BackgroundScan scan;
   private @Nullable Candidates candidates;
   private @Nullable Bytes awaitedItem;
   private List<Bytes> items = List.of();
-  private UnaryOperator<Bytes> toPresentSchema = UnaryOperator.identity();
+  private @Nullable UnaryOperator<Bytes> toPresentSchema;
   private int next;
   private int locksBeforeItem;
   private int failingRow = -1;
@@ -104,7 +106,10 @@ final class RunningStatement implements ShardTransaction.Running {
   }
 
   private void prepare() {
-    CompletableFuture<Void> obstacle = reads.obstacle(statement, transaction);
+    CompletableFuture<Void> obstacle =
+        Load.mayJoin(transaction)
+            ? reads.switchToAwait(statement, transaction)
+            : reads.obstacle(statement, transaction);
     if (obstacle != null) {
       after(obstacle, _ -> prepare());
       return;
@@ -122,9 +127,14 @@ final class RunningStatement implements ShardTransaction.Running {
               .crossedSwaps()
               .translatorFrom(statement.database(), statement.schemaVersion(), loaded);
     }
-    switch (transactions
-        .compiler()
-        .compile(statement.database(), database.schema(), statement.plan())) {
+    Compiler.Compiled plan =
+        transactions.compiler().compile(statement.database(), database.schema(), statement.plan());
+    CompletableFuture<Void> loading = transaction.staging().moving();
+    if (loading != null && !(plan instanceof Compiler.OnTable on && on.plan().onlyInserts())) {
+      after(loading, _ -> prepare());
+      return;
+    }
+    switch (plan) {
       case Compiler.Advisory advisory -> lockAdvisory(advisory.waits());
       case Compiler.OnTable compiled -> begin(database, compiled);
     }
@@ -152,6 +162,9 @@ final class RunningStatement implements ShardTransaction.Running {
     if (inserts) {
       if (arguments.rows().size() >= MANY_ROWS) {
         access.expectManyNewKeys();
+      }
+      if (compiled.plan().onlyInserts() && toPresentSchema == null) {
+        load = new Load(term, transactions, transaction, access, reply::isDone);
       }
       take(arguments.rows());
       return;
@@ -216,8 +229,24 @@ final class RunningStatement implements ShardTransaction.Running {
   private void take(List<Bytes> newItems, int from) {
     items = newItems;
     next = from;
-    locksBeforeItem = transaction.locks().size();
-    workOnItems();
+    List<Bytes> rest = items.subList(from, items.size());
+    CompletableFuture<Void> moving = transaction.staging().moving();
+    if (load != null && load.suits(rest)) {
+      after(load.stageSome(rest), this::loaded);
+    } else if (moving != null && !rest.isEmpty()) {
+      after(moving, _ -> take(items, next));
+    } else {
+      locksBeforeItem = transaction.locks().size();
+      workOnItems();
+    }
+  }
+
+  private void loaded(int rows) {
+    Objects.requireNonNull(work).inserted(rows);
+    if (rows == 0) {
+      load = null;
+    }
+    take(items, next + rows);
   }
 
   private void workOnItems() {
@@ -265,7 +294,7 @@ final class RunningStatement implements ShardTransaction.Running {
     failingRow = inserts ? next : -1;
     Bytes item =
         candidates == null
-            ? toPresentSchema.apply(items.get(next))
+            ? translated(items.get(next))
             : candidates.follow(items.get(next), rows::exists);
     if (awaitedItem != null && !awaitedItem.equals(item)) {
       // The lock that it waited for is on a key that the row has left.
@@ -291,6 +320,10 @@ final class RunningStatement implements ShardTransaction.Running {
       transactions.locks().releaseLatest(transaction, locksBeforeItem);
     }
     return true;
+  }
+
+  private Bytes translated(Bytes row) {
+    return toPresentSchema == null ? row : toPresentSchema.apply(row);
   }
 
   private void lockAdvisory(boolean waits) {

@@ -108,7 +108,10 @@ public final class Statements {
                     // A deposed leader's writes are found out at the commit, but nothing else would
                     // be.
                     boolean wrote =
-                        reply instanceof Reply.Page && transaction.writes().wroteIn(step.number());
+                        reply instanceof Reply.Page
+                            && (transaction.writes().wroteIn(step.number())
+                                || (!request.statement().arguments().rows().isEmpty()
+                                    && transaction.staging().moving() != null));
                     return whenTrue(transaction, !wrote)
                         .thenCompose(_ -> succession.stepFinished(transaction))
                         .thenApply(_ ->

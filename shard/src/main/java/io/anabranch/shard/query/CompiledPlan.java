@@ -136,6 +136,13 @@ public final class CompiledPlan {
     return !output.isEmpty() || operation() instanceof Operation.Select;
   }
 
+  /** Returns whether it adds every row that it is given, and tells only their number. */
+  public boolean onlyInserts() {
+    return operation() instanceof Operation.Insert insert
+        && insert.onConflict() == null
+        && !returnsRows();
+  }
+
   /** Returns where the rows come from, for any operation but an insert. */
   public Source source() {
     return Objects.requireNonNull(source);

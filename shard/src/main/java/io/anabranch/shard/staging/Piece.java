@@ -4,7 +4,9 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Index;
 import io.anabranch.shard.query.TableRules;
+import io.anabranch.store.PackedEntries;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Piece {
   /** One entry of a scratch. */
-  public record Entry(Bytes key, Bytes value) {}
+  record Entry(Bytes key, Bytes value) {
+    static final Comparator<Entry> BY_KEY = (one, other) -> one.key.compareTo(other.key);
+  }
 
   private final StagedWrites earlier;
   private final StagedRows stored;
   private final Map<Bytes, RowVersion> versions = new LinkedHashMap<>();
   private final List<Entry> others = new ArrayList<>();
   private final Map<Section, Extent> extents = new LinkedHashMap<>();
-  private int lowestStep;
+  private int lowestStep = Integer.MAX_VALUE;
   private int highestStep;
   private long writtenBytes;
   private long replacedBytes;
@@ -33,9 +37,6 @@ public final class Piece {
   public Piece(StagedWrites earlier, StagedRows stored) {
     this.earlier = earlier;
     this.stored = stored;
-    earlier.extents().forEach(extent -> extents.put(extent.section(), extent));
-    lowestStep = earlier.lowestStep();
-    highestStep = earlier.highestStep();
   }
 
   /** Adds a lock, unless the transaction has held it since an earlier piece. */
@@ -73,30 +74,23 @@ public final class Piece {
     }
   }
 
-  public List<Entry> entries() {
+  public PackedEntries entries() {
     var entries = new ArrayList<Entry>(versions.size() + others.size());
     versions.forEach((key, version) -> entries.add(new Entry(key, version.encode())));
     entries.addAll(others);
-    return entries;
+    entries.sort(Entry.BY_KEY);
+    var packer = new PackedEntries.Builder(Math.toIntExact(writtenBytes + replacedBytes));
+    entries.forEach(entry -> packer.add(Bytes.EMPTY, entry.key(), entry.value()));
+    return packer.build();
   }
 
   /** Returns the description of the scratch once it has this piece. */
   public StagedWrites result() {
-    StagedWrites.Size size = earlier.size();
-    return new StagedWrites(
-        earlier.database(),
-        earlier.scratch(),
-        earlier.pieces() + 1,
-        earlier.firstPiece(),
+    return earlier.withPiece(
         lowestStep,
         highestStep,
-        earlier.undone(),
-        List.copyOf(extents.values()),
-        new StagedWrites.Size(
-            size.writtenBytes() + writtenBytes,
-            size.replacedBytes() + replacedBytes,
-            size.onlyDeletes() && onlyDeletes),
-        null);
+        extents.values(),
+        new StagedWrites.Size(writtenBytes, replacedBytes, onlyDeletes));
   }
 
   /** Returns what counts if the step is undone. A step is undone whole, so it keeps one version. */

@@ -1,5 +1,6 @@
 package io.anabranch.shard.staging;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.schema.TableId;
@@ -7,6 +8,8 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +107,29 @@ public record StagedWrites(
       }
     }
     return null;
+  }
+
+  /** Returns this with one more piece, which holds what some steps did. */
+  StagedWrites withPiece(int firstStep, int lastStep, Collection<Extent> reach, Size added) {
+    var all = new LinkedHashMap<Section, Extent>();
+    for (Extent extent : Iterables.concat(extents, reach)) {
+      all.merge(
+          extent.section(), extent, (one, other) -> one.with(other.lowest()).with(other.highest()));
+    }
+    return new StagedWrites(
+        database,
+        scratch,
+        pieces + 1,
+        firstPiece,
+        Math.min(lowestStep, firstStep),
+        Math.max(highestStep, lastStep),
+        undone,
+        List.copyOf(all.values()),
+        new Size(
+            size.writtenBytes() + added.writtenBytes(),
+            size.replacedBytes() + added.replacedBytes(),
+            size.onlyDeletes() && added.onlyDeletes()),
+        null);
   }
 
   /** Returns this without what steps after the given one did. */

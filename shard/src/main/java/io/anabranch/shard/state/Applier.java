@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /** Applies commands to the state and the role. Every replica must get the same result from each. */
 public final class Applier {
@@ -31,13 +32,18 @@ public final class Applier {
   private final SwitchApplier switches;
   private final StagedApplier large;
 
-  public Applier(ShardState state, ShardRole role, TreeDigests digests, Versions versions) {
+  public Applier(
+      ShardState state,
+      ShardRole role,
+      TreeDigests digests,
+      Versions versions,
+      Executor background) {
     this.versions = versions;
     this.state = state;
     this.role = role;
     this.digests = digests;
     this.switches = new SwitchApplier(state, role);
-    this.large = new StagedApplier(state, role);
+    this.large = new StagedApplier(state, role, background);
   }
 
   /** Returns the trees that this replica must have before it can apply the command. */

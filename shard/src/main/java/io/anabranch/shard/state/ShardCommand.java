@@ -10,8 +10,8 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
-import io.anabranch.shard.staging.Piece;
 import io.anabranch.shard.staging.StagedWrites;
+import io.anabranch.store.PackedEntries;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public sealed interface ShardCommand {
 
   /** Adds a piece to what a large transaction has staged, or undoes some of it, or drops it all. */
   @WireTag(0x5a17c3)
-  record Stage(TransactionId transaction, @Nullable StagedWrites staged, List<Piece.Entry> entries)
+  record Stage(TransactionId transaction, @Nullable StagedWrites staged, PackedEntries entries)
       implements Transactional {}
 
   /** Moves the next rows of a large transaction that has committed into their tables. */

@@ -1,18 +1,13 @@
 package io.anabranch.shard.state;
 
-import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
-import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.ShardRole;
-import io.anabranch.shard.staging.RowVersion;
-import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Batch;
-import io.anabranch.store.StoreReader;
-import java.util.ArrayList;
-import java.util.Map;
+import io.anabranch.store.Store;
+import java.util.concurrent.Executor;
 
 /**
  * The life of a large transaction's {@link StagedWrites}: they grow piece by piece, are committed
@@ -22,8 +17,10 @@ import java.util.Map;
 final class StagedApplier {
   private final ShardState state;
   private final ShardRole role;
+  private final SliceReader slices;
 
-  StagedApplier(ShardState state, ShardRole role) {
+  StagedApplier(ShardState state, ShardRole role, Executor background) {
+    this.slices = new SliceReader(background);
     this.state = state;
     this.role = role;
   }
@@ -34,9 +31,7 @@ final class StagedApplier {
       discard(batch, command.transaction());
       return;
     }
-    batch.putScratch(
-        next.scratch(),
-        Lists.transform(command.entries(), entry -> Map.entry(entry.key(), entry.value())));
+    batch.putScratch(next.scratch(), command.entries());
     state.staged().put(batch, command.transaction(), next);
   }
 
@@ -59,7 +54,7 @@ final class StagedApplier {
   }
 
   /** It reads only the scratch, which the store must hold whole, so it needs a batch of its own. */
-  void drain(StoreReader store, Batch batch, ShardCommand.Drain command) {
+  void drain(Store store, Batch batch, ShardCommand.Drain command) {
     TransactionId id = command.transaction();
     StagedWrites staged = state.staged().get(id);
     Bytes from = staged == null ? null : staged.drainedTo();
@@ -70,17 +65,9 @@ final class StagedApplier {
       drop(batch, id, staged);
       return;
     }
-    StagedRows.Slice slice =
-        new StagedRows(staged, store).slice(from, command.mostRows(), command.mostBytes(), false);
-    var changes = new ArrayList<RowChange>(slice.rows().size());
-    for (StagedRows.History row : slice.rows()) {
-      RowVersion last = row.versions().getLast();
-      if (last.before() != null || last.after() != null) {
-        changes.add(new RowChange(row.table(), row.key(), last.before(), last.after()));
-      }
-    }
-    if (!changes.isEmpty()) {
-      role.commit(batch, staged.database(), changes, command.epochMillis());
+    SliceReader.Slice slice = slices.read(store, staged, from, command);
+    if (!slice.changes().isEmpty()) {
+      role.commit(batch, staged.database(), slice.changes(), command.epochMillis());
     }
     Bytes next = slice.next();
     if (next == null) {

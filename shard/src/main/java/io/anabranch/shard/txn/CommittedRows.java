@@ -3,6 +3,8 @@ package io.anabranch.shard.txn;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.staging.StagedTable;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,8 @@ public final class CommittedRows {
 
   private TableReader table;
   private @Nullable KeyRange gap;
+  private @Nullable IndexId gapIndex;
+  private KeyRange indexGap = KeyRange.ALL;
   private long appliedIndex = -1;
   private int credit;
 
@@ -39,6 +43,7 @@ public final class CommittedRows {
     if (presentIndex != appliedIndex) {
       appliedIndex = presentIndex;
       gap = null;
+      gapIndex = null;
     }
   }
 
@@ -57,6 +62,25 @@ public final class CommittedRows {
       gap = new KeyRange(key, next);
       return key.equals(next) ? rows.value() : null;
     }
+  }
+
+  /** Returns whether a row has a unique value. It is quickest for rising values of one index. */
+  boolean has(UniqueValue value) {
+    KeyRange entries = value.entries();
+    if (!value.index().equals(gapIndex) || !encloses(indexGap, entries)) {
+      KeyRange searched =
+          table instanceof StagedTable ? entries : new KeyRange(entries.from(), null);
+      try (RowCursor found = table.scanIndex(value.index(), searched, false)) {
+        indexGap = found.next() ? new KeyRange(entries.from(), found.key()) : searched;
+        gapIndex = value.index();
+      }
+    }
+    return !encloses(indexGap, entries);
+  }
+
+  private static boolean encloses(KeyRange outer, KeyRange inner) {
+    return inner.from().compareTo(outer.from()) >= 0
+        && (outer.to() == null || (inner.to() != null && inner.to().compareTo(outer.to()) <= 0));
   }
 
   public static boolean contains(KeyRange range, Bytes key) {

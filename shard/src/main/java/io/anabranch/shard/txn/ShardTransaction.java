@@ -52,7 +52,7 @@ public final class ShardTransaction {
   private final WriteSet writes = new WriteSet(memory);
   private final HeldLocks locks = new HeldLocks(memory);
   private final Moves moves = new Moves();
-  private final Staging staging = new Staging();
+  private final Staging staging = new Staging(memory);
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
   private long lastSchemaVersion = -1;

@@ -2,7 +2,6 @@ package io.anabranch.shard.txn;
 
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.staging.Section;
-import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.store.StoreReader;
@@ -71,12 +70,8 @@ public final class StagedLocks {
   }
 
   boolean holds(ShardTransaction transaction, LockKey key) {
-    StagedWrites staged = transaction.staging().writes();
-    if (staged == null || !transaction.database().equals(key.database())) {
-      return false;
-    }
-    Section section = sectionOf(key);
-    return transaction.staging().mayHold(section, key.value())
-        && new StagedRows(staged, store.get()).locks(section, key.value());
+    return transaction.staging().writes() != null
+        && transaction.database().equals(key.database())
+        && transaction.staging().holds(sectionOf(key), key.value(), store);
   }
 }

@@ -7,15 +7,17 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.staging.NewRows;
 import io.anabranch.shard.staging.Piece;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.DiskRoom;
 import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.shard.term.Term;
-import java.util.List;
+import io.anabranch.store.PackedEntries;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,34 +74,89 @@ public final class Stager {
         : move(transaction, NOTHING);
   }
 
+  int sliceCost() {
+    return lane.sliceCost();
+  }
+
+  /**
+   * Logs the piece whose locks a load has claimed, unless that is stopped first. It completes once
+   * the piece is proposed, and the transaction is then {@linkplain Staging#moving moving}.
+   */
+  CompletableFuture<Void> propose(
+      ShardTransaction transaction, NewRows piece, BooleanSupplier stopped) {
+    var proposed = new CompletableFuture<Void>();
+    Objects.requireNonNullElse(drains.pause(), NOTHING)
+        .thenCompose(_ -> lane.run(() -> proposeNow(transaction, piece, stopped, proposed)))
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            proposed.completeExceptionally(failure);
+          }
+        });
+    return term.onLoop(proposed);
+  }
+
+  private CompletableFuture<Void> proposeNow(
+      ShardTransaction transaction,
+      NewRows piece,
+      BooleanSupplier stopped,
+      CompletableFuture<Void> proposed) {
+    if (stopped.getAsBoolean()) {
+      return NOTHING;
+    }
+    Staging staging = transaction.staging();
+    StagedWrites earlier = Objects.requireNonNull(staging.writes());
+    StagedWrites staged = piece.addedTo(earlier);
+    CompletableFuture<Void> room = admit(earlier, staged);
+    if (room != null) {
+      return room.thenCompose(_ -> proposeNow(transaction, piece, stopped, proposed));
+    }
+    CompletableFuture<Long> applied = log(transaction, staged, piece.entries());
+    var over = new CompletableFuture<Void>();
+    staging.proposed(piece);
+    staging.moveBegun(over);
+    proposed.complete(null);
+    return applied
+        .thenRun(() -> {
+          staging.applied(piece);
+          Failpoints.reach("commit.staged");
+        })
+        .whenComplete((_, _) -> endMove(staging, over));
+  }
+
   /** Undoes the steps after one. Any copy of the transaction must have been saved again first. */
   void undoAfter(ShardTransaction transaction, int step) {
+    transaction.staging().dropClaims();
     StagedWrites staged = transaction.staging().writes();
     if (staged != null && step < staged.highestStep()) {
-      log(transaction, step < staged.lowestStep() ? null : staged.undoneAfter(step), List.of());
+      log(
+          transaction,
+          step < staged.lowestStep() ? null : staged.undoneAfter(step),
+          PackedEntries.NONE);
     }
   }
 
   /** Makes the staged writes count only as locks, since they are about to be made again. */
   void setAside(ShardTransaction transaction, StagedWrites staged) {
-    log(transaction, staged.withWritesSetAside(), List.of());
+    log(transaction, staged.withWritesSetAside(), PackedEntries.NONE);
   }
 
   void discard(ShardTransaction transaction) {
     if (transaction.staging().writes() != null) {
-      log(transaction, null, List.of());
+      log(transaction, null, PackedEntries.NONE);
     }
   }
 
   private CompletableFuture<Void> move(
       ShardTransaction transaction, CompletableFuture<Void> start) {
     var over = new CompletableFuture<Void>();
-    transaction.staging().moving(over);
+    transaction.staging().moveBegun(over);
     return term.onLoop(start.thenCompose(_ -> lane.run(() -> moveNow(transaction))))
-        .whenComplete((_, _) -> {
-          transaction.staging().moving(null);
-          term.later(() -> over.complete(null));
-        });
+        .whenComplete((_, _) -> endMove(transaction.staging(), over));
+  }
+
+  private void endMove(Staging staging, CompletableFuture<Void> over) {
+    staging.moveEnded();
+    term.later(() -> over.complete(null));
   }
 
   private CompletableFuture<Void> moveNow(ShardTransaction transaction) {
@@ -111,10 +168,7 @@ public final class Stager {
         Objects.requireNonNullElseGet(transaction.staging().writes(), () -> begin(transaction));
     Piece piece = pieceOf(transaction, earlier);
     StagedWrites staged = piece.result();
-    requireWithinLimits(staged);
-    CompletableFuture<Void> room =
-        DiskRoom.obstacle(
-            term, staged.size().bytes() - earlier.size().bytes(), staged.size().onlyDeletes());
+    CompletableFuture<Void> room = admit(earlier, staged);
     if (room != null) {
       return room.thenCompose(_ -> moveNow(transaction));
     }
@@ -156,6 +210,13 @@ public final class Stager {
     return piece;
   }
 
+  /** Fails if a piece passes a limit. Returns what to wait for if only this replica lacks room. */
+  private @Nullable CompletableFuture<Void> admit(StagedWrites earlier, StagedWrites staged) {
+    requireWithinLimits(staged);
+    return DiskRoom.obstacle(
+        term, staged.size().bytes() - earlier.size().bytes(), staged.size().onlyDeletes());
+  }
+
   private void requireWithinLimits(StagedWrites staged) {
     long mostBytes = term.shard().role().mostTransactionBytes();
     if (staged.size().writtenBytes() > mostBytes) {
@@ -178,7 +239,7 @@ public final class Stager {
   }
 
   private CompletableFuture<Long> log(
-      ShardTransaction transaction, @Nullable StagedWrites staged, List<Piece.Entry> entries) {
+      ShardTransaction transaction, @Nullable StagedWrites staged, PackedEntries entries) {
     stagedLocks.update(transaction, staged);
     return term.propose(new ShardCommand.Stage(transaction.id(), staged, entries));
   }

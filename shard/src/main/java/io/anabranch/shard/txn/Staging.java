@@ -1,13 +1,18 @@
 package io.anabranch.shard.txn;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.staging.KeyFilter;
 import io.anabranch.shard.staging.Misses;
+import io.anabranch.shard.staging.NewRows;
 import io.anabranch.shard.staging.Section;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.StoreReader;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a transaction that has left the leader's memory. Only {@link Stager} changes it. */
@@ -15,12 +20,25 @@ public final class Staging {
   private @Nullable StagedWrites writes;
   private @Nullable CompletableFuture<Void> moving;
 
+  private int moves;
   private @Nullable Misses misses;
 
   /** Null unless this leader has staged every piece. */
   private @Nullable KeyFilter filter;
 
-  Staging() {}
+  private final MemoryAccount memory;
+
+  /** The pieces of a {@link Load} that are proposed, and whose locks no scratch lists yet. */
+  private final List<NewRows> unapplied = new ArrayList<>(0);
+
+  /** The piece that a load will propose next, and how many of its locks it has so far. */
+  private @Nullable NewRows claiming;
+
+  private int claimed;
+
+  Staging(MemoryAccount memory) {
+    this.memory = memory;
+  }
 
   /** Returns what is staged, or null if the transaction is still small. */
   public @Nullable StagedWrites writes() {
@@ -28,7 +46,8 @@ public final class Staging {
   }
 
   /**
-   * Returns the end of the move that is under way. Until then the transaction may only be undone.
+   * Returns the end of the move that is under way. Until then the transaction may only be undone,
+   * or go on with a {@link Load}.
    */
   public @Nullable CompletableFuture<Void> moving() {
     return moving;
@@ -47,6 +66,7 @@ public final class Staging {
   void describe(@Nullable StagedWrites latest) {
     writes = latest;
     if (latest == null) {
+      unapplied.clear();
       dropFilter();
     }
   }
@@ -66,10 +86,57 @@ public final class Staging {
     }
   }
 
-  boolean mayHold(Section section, Bytes key) {
-    return writes != null
-        && writes.mayHold(section, key)
-        && (filter == null || filter.mayHold(section, key));
+  void startClaiming(NewRows piece) {
+    memory.add(piece.heapBytes());
+    claiming = piece;
+    claimed = 0;
+  }
+
+  /** Takes the next of that piece's locks. */
+  void claimNext(Section section, Bytes key) {
+    claimed++;
+    if (filter != null) {
+      filter.add(section, key);
+    }
+  }
+
+  /** Lets go of the piece that is not proposed, if any. Those who wait for it must be told. */
+  void dropClaims() {
+    if (claiming != null) {
+      memory.add(-claiming.heapBytes());
+      claiming = null;
+    }
+  }
+
+  void proposed(NewRows piece) {
+    dropClaims();
+    unapplied.add(piece);
+  }
+
+  void applied(NewRows piece) {
+    unapplied.remove(piece);
+    pieceApplied();
+  }
+
+  boolean hasUnappliedLoad() {
+    return !unapplied.isEmpty();
+  }
+
+  /** Returns whether it has a lock that has left its memory, or never was there. */
+  boolean holds(Section section, Bytes key, Supplier<StoreReader> store) {
+    if (writes == null || (filter != null && !filter.mayHold(section, key))) {
+      return false;
+    }
+    int place = claiming == null ? -1 : claiming.place(section, key);
+    if (place >= 0 && place < claimed) {
+      return true;
+    }
+    for (NewRows piece : unapplied) {
+      if (piece.locks(writes, section, key)) {
+        return true;
+      }
+    }
+    return writes.mayHold(section, key) && new StagedRows(writes, store.get()).locks(section, key);
   }
 
   void dropFilter() {
@@ -79,7 +146,15 @@ public final class Staging {
     }
   }
 
-  void moving(@Nullable CompletableFuture<Void> done) {
+  /** Moves end in the order begun. */
+  void moveBegun(CompletableFuture<Void> done) {
+    moves++;
     moving = done;
+  }
+
+  void moveEnded() {
+    if (--moves == 0) {
+      moving = null;
+    }
   }
 }

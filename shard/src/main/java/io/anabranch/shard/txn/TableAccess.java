@@ -74,6 +74,26 @@ public final class TableAccess {
     return rules;
   }
 
+  /** Returns how many trees a row goes into. */
+  int trees() {
+    return trees;
+  }
+
+  /** Returns whether no row has a key, and nobody has a claim to it, this transaction included. */
+  boolean isUnused(Bytes key) {
+    LockKey row = LockKey.row(transaction.database(), table, key);
+    return transactions.locks().holder(row) == null
+        && !transactions.earlyReleases().hasLine(row)
+        && transactions.unapplied().find(row) == null
+        && committed.get(key) == null;
+  }
+
+  /** Returns the same of a unique value, which any uncommitted row that took it has locked. */
+  boolean isUnused(UniqueValue value) {
+    LockKey lock = LockKey.unique(transaction.database(), value.index(), value.value());
+    return transactions.locks().holder(lock) == null && !committed.has(value);
+  }
+
   /** Returns the row that a write to the key would replace. */
   public @Nullable Bytes current(Bytes key) {
     WriteSet.Write own = transaction.writes().find(table, key);

@@ -29,6 +29,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
+import io.anabranch.store.PackedEntries;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -515,7 +516,7 @@ public final class Transactions {
       stagedLocks.update(transaction, staged);
       drain(transaction);
     } else if (owner == null || owner.staging().writes() == null) {
-      term.propose(new ShardCommand.Stage(id, null, List.of()));
+      term.propose(new ShardCommand.Stage(id, null, PackedEntries.NONE));
     }
   }
 

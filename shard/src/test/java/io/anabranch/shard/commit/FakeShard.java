@@ -39,7 +39,7 @@ record FakeShard(
     var state = new ShardState();
     var digests = new TreeDigests(Runnable::run);
     var versions = new Versions();
-    var applier = new Applier(state, role, digests, versions);
+    var applier = new Applier(state, role, digests, versions, Runnable::run);
     var disks = new DiskWatch(1);
     disks.look(Long.MAX_VALUE / 2);
     var log =

@@ -44,7 +44,7 @@ class ApplierTest {
   private final CountingRole role = new CountingRole();
   private final ShardState state = new ShardState();
   private final Applier applier =
-      new Applier(state, role, new TreeDigests(Runnable::run), new Versions());
+      new Applier(state, role, new TreeDigests(Runnable::run), new Versions(), Runnable::run);
   private Store store;
 
   @BeforeEach

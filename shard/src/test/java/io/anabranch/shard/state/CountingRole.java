@@ -1,7 +1,9 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.IndexId;
@@ -134,7 +136,22 @@ public final class CountingRole implements ShardRole, Database {
 
   @Override
   public TableReader table(TableId table, StoreReader store) {
-    throw new AssertionError("no rows");
+    return new TableReader() {
+      @Override
+      public Bytes get(Bytes key) {
+        return null;
+      }
+
+      @Override
+      public RowCursor scan(KeyRange range, boolean reverse) {
+        throw new AssertionError("no rows");
+      }
+
+      @Override
+      public RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse) {
+        throw new AssertionError("no rows");
+      }
+    };
   }
 
   @Override

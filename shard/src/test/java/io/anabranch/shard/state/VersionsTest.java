@@ -36,7 +36,8 @@ class VersionsTest {
   private final ShardState state = new ShardState();
   private final Versions versions = new Versions();
   private final Applier applier =
-      new Applier(state, new CountingRole(), new TreeDigests(Runnable::run), versions);
+      new Applier(
+          state, new CountingRole(), new TreeDigests(Runnable::run), versions, Runnable::run);
   private Store store;
 
   @BeforeEach

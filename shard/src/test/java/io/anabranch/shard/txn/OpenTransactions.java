@@ -22,12 +22,21 @@ public final class OpenTransactions {
 
   /** Takes one more step, which locks and inserts a row that goes into so many trees. */
   public static void insert(Transactions all, ShardTransaction transaction, String key, int trees) {
-    int step = transaction.step() + 1;
-    transaction.startStep(step, step > 1);
+    int step = nextStep(transaction);
     all.locks().acquire(transaction, lockOf(key), step);
     transaction
         .writes()
         .put(step, new RowChange(TABLE, Bytes.utf8(key), null, Bytes.utf8("row")), trees);
+  }
+
+  public static int nextStep(ShardTransaction transaction) {
+    int step = transaction.step() + 1;
+    transaction.startStep(step, step > 1);
+    return step;
+  }
+
+  public static boolean isLocked(Transactions all, LockKey key) {
+    return all.locks().holder(key) != null;
   }
 
   /** Leaves a large transaction as so many rollbacks to ever later savepoints would. */

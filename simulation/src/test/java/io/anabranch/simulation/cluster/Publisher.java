@@ -46,6 +46,12 @@ final class Publisher {
         .formatted(PAGES, edition, BOOKS * PAGES - 1);
   }
 
+  /** Inserts one half of each book, nearly all under keys that no other edition has had. */
+  private static String load(int edition, int printedAs, int half) {
+    return "INSERT INTO pages SELECT i / %1$d, (i %% %1$d - 12) * 100 + 12 + %2$d, %3$d FROM generate_series(%4$d, %5$d, 2) i"
+        .formatted(PAGES, edition, printedAs, half, BOOKS * PAGES - 1);
+  }
+
   static String firstEdition() {
     return insert(0) + " ON CONFLICT DO NOTHING";
   }
@@ -57,10 +63,20 @@ final class Publisher {
     int edition = ++editions;
     String update = "UPDATE pages SET edition = " + edition;
     List<String> statements =
-        switch (world.random().nextInt(4)) {
+        switch (world.random().nextInt(5)) {
           case 0 -> List.of(update);
           case 1 -> List.of("BEGIN", "DELETE FROM pages", insert(edition), "COMMIT");
           case 2 -> List.of("BEGIN", "UPDATE pages SET edition = -1", "ROLLBACK", update);
+          case 3 ->
+              List.of(
+                  "BEGIN",
+                  "DELETE FROM pages",
+                  load(edition, edition, 0),
+                  "SAVEPOINT half",
+                  load(edition, -1, 1),
+                  "ROLLBACK TO half",
+                  load(edition, edition, 1),
+                  "COMMIT");
           default ->
               List.of(
                   "BEGIN",

@@ -1,6 +1,7 @@
 package io.anabranch.store.rocks;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.store.PackedEntries;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +24,30 @@ final class BatchEncoder {
   /** Adds a put, or a delete for null. */
   void add(int familyId, long slot, Bytes key, @Nullable Bytes value) {
     reserve(MAX_FRAMING_BYTES + key.length() + (value == null ? 0 : value.length()));
-    out.put(value == null ? DELETE_IN_FAMILY : PUT_IN_FAMILY);
-    putVarint(familyId);
-    putVarint(Space.PREFIX_BYTES + key.length());
-    out.putLong(slot).put(key.array());
+    start(value == null ? DELETE_IN_FAMILY : PUT_IN_FAMILY, familyId, slot, key.length());
+    out.put(key.array());
     if (value != null) {
       putVarint(value.length());
       out.put(value.array());
     }
+  }
+
+  void addAll(int familyId, long slot, PackedEntries entries) {
+    reserve(entries.packed().length() + entries.packed().length() / 8);
+    entries.forEach((array, keyFrom, keyLength, valueFrom, valueLength) -> {
+      reserve(MAX_FRAMING_BYTES + keyLength + valueLength);
+      start(PUT_IN_FAMILY, familyId, slot, keyLength);
+      out.put(array, keyFrom, keyLength);
+      putVarint(valueLength);
+      out.put(array, valueFrom, valueLength);
+    });
+  }
+
+  private void start(byte kind, int familyId, long slot, int keyLength) {
+    out.put(kind);
+    putVarint(familyId);
+    putVarint(Space.PREFIX_BYTES + keyLength);
+    out.putLong(slot);
     count++;
   }
 

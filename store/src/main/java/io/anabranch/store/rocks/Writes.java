@@ -3,6 +3,7 @@ package io.anabranch.store.rocks;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.PackedEntries;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -44,12 +45,15 @@ public final class Writes {
     }
   }
 
+  private record Packed(Space space, PackedEntries entries) {}
+
   private final Rocks rocks;
 
   private final Map<Space, PendingWrites> pending = new HashMap<>();
 
   private final Floors floors = new Floors();
   private final List<Write> large = new ArrayList<>();
+  private final List<Packed> packed = new ArrayList<>();
   private long treeBytes;
 
   public Writes(Rocks rocks) {
@@ -75,6 +79,11 @@ public final class Writes {
     } else {
       large.add(write);
     }
+  }
+
+  /** Sets keys of a space that is written in no other way, and not read before the commit. */
+  public void setAll(Space space, PackedEntries entries) {
+    packed.add(new Packed(space, entries));
   }
 
   /** Returns about how much heap the writes to trees and before-images take. */
@@ -195,6 +204,12 @@ public final class Writes {
   /** Returns a batch of all but the large values, which it adds to their list. */
   private WriteBatch encoded() {
     var encoder = new BatchEncoder();
+    for (Packed some : packed) {
+      encoder.addAll(
+          rocks.families().handle(some.space().family()).getID(),
+          some.space().slot(),
+          some.entries());
+    }
     pending.forEach((space, writes) -> {
       int family = rocks.families().handle(space.family()).getID();
       writes.forEach((key, value) -> {
@@ -215,6 +230,7 @@ public final class Writes {
     }
     pending.clear();
     large.clear();
+    packed.clear();
     treeBytes = 0;
   }
 

@@ -6,6 +6,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.SlotCodec;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
+import io.anabranch.store.PackedEntries;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.log.ChangeLog;
@@ -290,10 +291,9 @@ public final class Ledger {
     }
 
     @Override
-    public void putScratch(long scratch, Iterable<Map.Entry<Bytes, Bytes>> entries) {
+    public void putScratch(long scratch, PackedEntries entries) {
       requireOpen();
-      Space space = Scratches.open(writer, scratch);
-      entries.forEach(entry -> writer.writes().set(space, entry.getKey(), entry.getValue()));
+      writer.writes().setAll(Scratches.open(writer, scratch), entries);
     }
 
     @Override

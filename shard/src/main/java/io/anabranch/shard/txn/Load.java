@@ -1,0 +1,147 @@
+package io.anabranch.shard.txn;
+
+import com.google.common.base.Suppliers;
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.staging.NewRows;
+import io.anabranch.shard.staging.RowVersion;
+import io.anabranch.shard.staging.Section;
+import io.anabranch.shard.term.StagingLimits;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Stages one plain insert of a large transaction a whole piece at a time. A piece is made off the
+ * loop, which only checks that its keys are unused, while the piece before is still being logged.
+ * It never waits for a lock or blames a row: it declines, and the statement goes on row by row.
+ */
+public final class Load {
+  private static final int KEYS_BETWEEN_LOOKS_AT_THE_CLOCK = 16;
+  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** Rows that would fill less of a piece are not worth a log entry of their own. */
+  private static final int LEAST_PART_OF_A_PIECE = 4;
+
+  private static final CompletableFuture<Integer> DECLINED = CompletableFuture.completedFuture(0);
+
+  private final Term term;
+  private final Transactions transactions;
+  private final ShardTransaction transaction;
+  private final TableAccess table;
+  private final BooleanSupplier stopped;
+  private final int step;
+
+  /** The loop's own rules are for one thread. */
+  private final Supplier<TableRules> rules;
+
+  private boolean begun;
+
+  /** Takes the test of whether its statement has been undone, after which it does nothing. */
+  public Load(
+      Term term,
+      Transactions transactions,
+      ShardTransaction transaction,
+      TableAccess table,
+      BooleanSupplier stopped) {
+    this.term = term;
+    this.transactions = transactions;
+    this.transaction = transaction;
+    this.table = table;
+    this.stopped = stopped;
+    this.step = transaction.step();
+    Table definition = table.rules().table();
+    this.rules = Suppliers.memoize(() -> new TableRules(definition));
+  }
+
+  /** Returns whether a transaction is unsettled only by the pieces of a load, which may go on. */
+  public static boolean mayJoin(ShardTransaction transaction) {
+    return transaction.staging().hasUnappliedLoad() && !transaction.needsTranslating();
+  }
+
+  /** Returns whether the rest of a statement's rows should go this way. */
+  public boolean suits(List<Bytes> rows) {
+    if (rows.isEmpty() || transaction.staging().writes() == null) {
+      return false;
+    }
+    int least = term.shard().stagingLimits().sliceCost() / LEAST_PART_OF_A_PIECE;
+    return begun || countWithin(rows, least) < rows.size();
+  }
+
+  /** Proposes the first of the rows as one piece. Returns how many, which is 0 if it declines. */
+  public CompletableFuture<Integer> stageSome(List<Bytes> rows) {
+    if (stopped.getAsBoolean()) {
+      return DECLINED;
+    }
+    begun = true;
+    CompletableFuture<Void> rest = transactions.stager().moveRest(transaction);
+    if (rest != null) {
+      return rest.thenCompose(_ -> stageSome(rows));
+    }
+    List<Bytes> some = rows.subList(0, countWithin(rows, transactions.stager().sliceCost()));
+    int number = Objects.requireNonNull(transaction.staging().writes()).pieces();
+    var origin = new RowVersion.Origin(step, number);
+    return term.onLoop(
+            term.shard()
+                .scheduler()
+                .offload(() -> Optional.ofNullable(NewRows.of(origin, some, rules.get()))))
+        .thenCompose(
+            made -> made.isEmpty() || stopped.getAsBoolean() ? DECLINED : claim(made.get()));
+  }
+
+  /** Returns how many rows it takes to reach a cost, or else the number of all. */
+  private int countWithin(List<Bytes> rows, int cost) {
+    long spent = 0;
+    int count = 0;
+    while (count < rows.size() && (count == 0 || spent < cost)) {
+      spent += table.trees() + rows.get(count++).length() / StagingLimits.BYTES_PER_UNIT;
+    }
+    return count;
+  }
+
+  private CompletableFuture<Integer> claim(NewRows piece) {
+    transaction.staging().startClaiming(piece);
+    return claimFrom(piece, 0, 0);
+  }
+
+  /** Each key is held from its check on, so what was found stays true between turns. */
+  private CompletableFuture<Integer> claimFrom(NewRows piece, int firstSection, int firstKey) {
+    table.refresh();
+    long start = term.nanos();
+    int claimed = 0;
+    for (int at = firstSection; at < piece.locks().size(); at++) {
+      Section section = piece.locks().get(at).section();
+      List<Bytes> keys = piece.locks().get(at).keys();
+      for (int next = at == firstSection ? firstKey : 0; next < keys.size(); next++) {
+        if (++claimed % KEYS_BETWEEN_LOOKS_AT_THE_CLOCK == 0 && term.nanos() - start > TURN_NANOS) {
+          return claimLater(piece, at, next);
+        }
+        if (!isUnused(section, keys.get(next))) {
+          transaction.staging().dropClaims();
+          transactions.locks().releaseUnstaged(transaction);
+          return DECLINED;
+        }
+        transaction.staging().claimNext(section, keys.get(next));
+      }
+    }
+    return transactions.stager().propose(transaction, piece, stopped).thenApply(_ -> piece.count());
+  }
+
+  private CompletableFuture<Integer> claimLater(NewRows piece, int section, int key) {
+    return term.onLoop(DECLINED)
+        .thenCompose(_ -> stopped.getAsBoolean() ? DECLINED : claimFrom(piece, section, key));
+  }
+
+  private boolean isUnused(Section section, Bytes key) {
+    return section.kind() == Section.Kind.ROWS
+        ? table.isUnused(key)
+        : table.isUnused(new TableRules.UniqueValue(new IndexId(section.object()), key));
+  }
+}
