@@ -55,8 +55,11 @@ final class Shares {
           used > floor(Priority.BEHIND) / 2 ? STEPS_CLAIM_LASTS : Math.max(0, stepsOfClaimLeft - 1);
     }
 
+    /**
+     * A gap gives back only its own length, or work above that comes in bursts would never end it.
+     */
     void noteWorkAbove(boolean any) {
-      stepsBelowWork = any ? Math.min(stepsBelowWork + 1, STEPS_OF_DEFERRAL) : 0;
+      stepsBelowWork = Math.clamp(stepsBelowWork + (any ? 1 : -1), 0, STEPS_OF_DEFERRAL);
       deferred = any && stepsBelowWork < STEPS_OF_DEFERRAL;
     }
   }

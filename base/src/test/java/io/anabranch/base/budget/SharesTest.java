@@ -49,6 +49,16 @@ class SharesTest {
     }
   }
 
+  @Test
+  void workInBurstsCannotPutOffLesserWorkForEver() {
+    for (int burst = 0; burst < 20; burst++) {
+      for (int i = 0; i < 130; i++) {
+        step(i < 30 ? 0 : 2);
+      }
+    }
+    assertThat(shares.granted(Priority.BEHIND)).isEqualTo(Shares.floor(Priority.BEHIND));
+  }
+
   private void step(double awaitedProcessors) {
     shares.count(Priority.AWAITED, (long) (awaitedProcessors * STEP_NANOS));
     shares.measure(STEP_NANOS);
