@@ -1,5 +1,12 @@
 package io.anabranch.base;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Whether bulk work on files goes through the operating system's page cache. Work that is large
  * would push out the pages that writes read. And a virtual machine must ask its host for each new
@@ -9,10 +16,26 @@ public enum Caching {
   CACHED,
   DIRECT;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Caching.class);
   private static final long MOST_CACHED_BYTES = 512 << 20;
 
-  /** Chooses for work on so many bytes. */
-  public static Caching of(long bytes) {
-    return bytes > MOST_CACHED_BYTES ? DIRECT : CACHED;
+  /**
+   * Chooses for work on so many bytes, on the file system of a file that is not empty. Some have no
+   * way past the cache, such as ZFS, and tmpfs before Linux 6.6. Only a read can tell. Blocks.
+   */
+  public static Caching of(long bytes, Path sample) {
+    if (bytes <= MOST_CACHED_BYTES) {
+      return CACHED;
+    }
+    try (var file = DirectFile.open(sample, StandardOpenOption.READ)) {
+      file.read(ByteBuffer.allocate(1), 0);
+      return DIRECT;
+    } catch (IOException | UnsupportedOperationException e) {
+      LOG.warn(
+          "A large build goes through the page cache, since {} cannot be read past it: {}",
+          sample,
+          e.toString());
+      return CACHED;
+    }
   }
 }

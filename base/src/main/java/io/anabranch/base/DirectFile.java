@@ -3,11 +3,9 @@ package io.anabranch.base;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A file that is read or written past the page cache. */
 public final class DirectFile implements AutoCloseable {
@@ -31,16 +29,8 @@ public final class DirectFile implements AutoCloseable {
     this.channel = channel;
   }
 
-  /** Opens an existing file. Returns null if it is to be cached, or if its file system says no. */
-  public static @Nullable DirectFile open(Path file, OpenOption mode, Caching caching) {
-    try {
-      return caching == Caching.DIRECT && PAGE_BYTES % Files.getFileStore(file).getBlockSize() == 0
-          ? new DirectFile(FileChannel.open(file, mode, DIRECT))
-          : null;
-    } catch (IOException | UnsupportedOperationException _) {
-      // If the file itself is at fault, the caller's ordinary way to it says so.
-      return null;
-    }
+  public static DirectFile open(Path file, OpenOption mode) throws IOException {
+    return new DirectFile(FileChannel.open(file, mode, DIRECT));
   }
 
   /** Reads some bytes from any offset, as {@link FileChannel#read(ByteBuffer, long)} does. */

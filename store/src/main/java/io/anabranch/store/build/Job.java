@@ -132,7 +132,7 @@ final class Job {
 
   private Caching caching() {
     try (View _ = runner.view()) {
-      return Caching.of(rocks.size(start.input().live(), KeyRange.ALL));
+      return rocks.cachingFor(rocks.size(start.input().live(), KeyRange.ALL));
     }
   }
 

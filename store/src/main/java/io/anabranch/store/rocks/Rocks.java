@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
@@ -298,6 +299,11 @@ public final class Rocks implements AutoCloseable {
 
   public long fileBytes() {
     return call(db -> db.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  /** Chooses how work on so many bytes uses this database's file system. Blocks. */
+  public Caching cachingFor(long bytes) {
+    return call(db -> Caching.of(bytes, Path.of(db.getName(), "CURRENT")));
   }
 
   /** Estimates the bytes that a range takes, on disk and in write buffers. */

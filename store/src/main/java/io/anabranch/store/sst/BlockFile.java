@@ -44,7 +44,10 @@ final class BlockFile implements AutoCloseable {
   BlockFile(Path path, Caching caching) {
     this.path = path;
     channel = Failures.call(() -> FileChannel.open(path));
-    direct = DirectFile.open(path, StandardOpenOption.READ, caching);
+    direct =
+        caching == Caching.DIRECT
+            ? Failures.call(() -> DirectFile.open(path, StandardOpenOption.READ))
+            : null;
   }
 
   /** Reads the footer, which also says how the blocks are checked. */

@@ -37,7 +37,10 @@ final class BlockOutput implements AutoCloseable {
                 StandardOpenOption.CREATE,
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.WRITE));
-    direct = DirectFile.open(file, StandardOpenOption.WRITE, caching);
+    direct =
+        caching == Caching.DIRECT
+            ? Failures.call(() -> DirectFile.open(file, StandardOpenOption.WRITE))
+            : null;
     compressor = Format.LZ4.fastResetCompressor(ACCELERATION);
   }
 
