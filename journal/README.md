@@ -64,6 +64,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Decision |
 | --- | --- |
 | [first-branch](first-branch.md) | Where the first branch's seconds went |
+| [bounded-lag](bounded-lag.md) | A follower whose builds queue up hurries, or takes a snapshot |
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
 | [feed-costs](feed-costs.md) | What the feed costs, and how it catches up |
 | [one-build-for-a-migration](one-build-for-a-migration.md) | The statements of a migration share one build |

@@ -31,7 +31,7 @@ the lock, and on a busy machine it fired before the flag was set. Nothing more w
 ## Followers that never caught up
 
 The fault checker ran a migration every 30 s on machines that both clusters shared. A branch shard's followers built at their floor, 31 to 62 s against the leader's 6 or 7, and fell ever further behind.
-A replica that stalls again before it has caught up now builds at full priority. Nothing yet makes a branch's DDL wait for followers that are far behind.
+We had a replica that stalled again before it had caught up build at full priority. [That was not enough](bounded-lag.md).
 
 ## The distance to the limit
 

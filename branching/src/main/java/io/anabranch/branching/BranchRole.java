@@ -1,6 +1,7 @@
 package io.anabranch.branching;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
 import io.anabranch.branching.branch.BranchDraft;
@@ -263,6 +264,11 @@ public final class BranchRole implements ShardRole {
   @Override
   public boolean wantsSnapshot() {
     return copier.wantsSnapshot();
+  }
+
+  @Override
+  public Priority snapshotPriority() {
+    return copier.snapshotPriority();
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.Futures;
+import io.anabranch.base.budget.Priority;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,7 @@ final class Inspection {
     checkpointing =
         replica.scheduler.offload(() -> machine.checkpoint(replica.snapshots.prepare(folder)));
     checkpointing
-        .thenCompose(_ -> verify(folder))
+        .thenCompose(_ -> verify(folder, () -> Priority.AWAITED))
         .whenCompleteAsync(
             (_, failure) -> {
               running = false;
@@ -52,9 +54,9 @@ final class Inspection {
   }
 
   /** Fails with a {@link DamagedStateException} if a checkpoint, of any replica, is damaged. */
-  CompletableFuture<?> verify(Path checkpoint) {
+  CompletableFuture<?> verify(Path checkpoint, Supplier<Priority> priority) {
     return replica.scheduler.offload(() -> {
-      machine.verify(checkpoint);
+      machine.verify(checkpoint, priority);
       return true;
     });
   }

@@ -1,6 +1,7 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FileTransfer;
@@ -433,9 +434,16 @@ final class Replica {
   }
 
   boolean wantsSnapshot() {
-    return applier.needsSnapshot()
-        || machine.wantsSnapshot()
-        || (following != null && following.beyondLog());
+    return needsSnapshot() || machine.wantsSnapshot();
+  }
+
+  private boolean needsSnapshot() {
+    return applier.needsSnapshot() || (following != null && following.beyondLog());
+  }
+
+  /** Unless only the state machine asks for it, the group is short of a replica until it comes. */
+  Priority snapshotPriority() {
+    return needsSnapshot() ? Priority.AWAITED : machine.snapshotPriority();
   }
 
   void installed(Position position) {

@@ -40,6 +40,7 @@ final class SnapshotFetcher {
   private boolean closed;
   private int restTicks;
   private long unwantedTicks;
+  private volatile Priority priority = Priority.AWAITED;
 
   SnapshotFetcher(Replica replica, FileTransfer files) {
     this.replica = replica;
@@ -58,23 +59,20 @@ final class SnapshotFetcher {
     }
     boolean wanted = replica.wantsSnapshot() || replica.inspection.damage() != null;
     unwantedTicks = leader == null || wanted ? 0 : unwantedTicks + 1;
+    priority = replica.snapshotPriority();
+    if (unwantedTicks >= Ticks.SECOND) {
+      copying.cancel(false);
+    }
     if (!running && unwantedTicks == Ticks.SNAPSHOT_LEASE) {
       // An unfinished copy is kept for resuming, until the log has served in its place.
       running = true;
-      replica
-          .scheduler
-          .offload(() -> {
-            delete(folder);
-            return delete(FileTransfer.partial(folder));
-          })
-          .whenCompleteAsync((_, _) -> running = false, replica.strand);
+      files.delete(folder).whenCompleteAsync((_, _) -> running = false, replica.strand);
     }
     if (!running && --restTicks < 0 && leader != null && wanted) {
       running = true;
       restTicks = 0;
-      replica
-          .scheduler
-          .offload(() -> delete(folder))
+      files
+          .deleteWhole(folder)
           .thenComposeAsync(
               _ ->
                   replica.transport.call(
@@ -120,8 +118,7 @@ final class SnapshotFetcher {
         replica.config.group(),
         offer.manifest().totalBytes(),
         leader);
-    copying =
-        files.fetch(List.of(leader), offer.manifest(), folder, () -> Priority.AWAITED, _ -> {});
+    copying = files.fetch(List.of(leader), offer.manifest(), folder, () -> priority, _ -> {});
     return copying
         .thenComposeAsync(_ -> check(leader), replica.strand)
         .thenComposeAsync(_ -> install(offer.position()), replica.strand)
@@ -134,7 +131,7 @@ final class SnapshotFetcher {
     checkingTicks = 0;
     return replica
         .inspection
-        .verify(folder)
+        .verify(folder, () -> priority)
         .whenCompleteAsync(
             (_, failure) -> {
               checkingFrom = null;
@@ -151,7 +148,7 @@ final class SnapshotFetcher {
 
   private CompletableFuture<?> install(Position position) {
     if (closed || !isOfUse(position)) {
-      return replica.scheduler.offload(() -> delete(folder));
+      return files.deleteWhole(folder);
     }
     // From here on nothing new touches the old state: no flush, no checkpoint and no command.
     replica.applier.discard();

@@ -1,9 +1,11 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.budget.Priority;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +94,11 @@ public interface StateMachine<R> {
     return false;
   }
 
+  /** Says who waits for the snapshot that it {@linkplain #wantsSnapshot wants}. Any thread. */
+  default Priority snapshotPriority() {
+    return Priority.AWAITED;
+  }
+
   /** Says in an operator's words why it has stalled, if it knows. Any thread, and often. */
   default @Nullable String waiting() {
     return null;
@@ -123,7 +130,7 @@ public interface StateMachine<R> {
    *
    * @throws DamagedStateException if any of it is damaged
    */
-  default void verify(Path checkpoint) {}
+  default void verify(Path checkpoint, Supplier<Priority> priority) {}
 
   /**
    * Replaces the state, atomically and durably, with a checkpoint. The folder is synced, lies under

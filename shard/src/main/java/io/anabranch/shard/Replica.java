@@ -60,6 +60,8 @@ final class Replica implements ShardHost, LocalShard {
   private final ShardState state = new ShardState();
   private final TreeDigests digests;
   private final UnfinishedWork unfinished = new UnfinishedWork(this);
+  private final CatchUp catchUp;
+  private final BacklogWatch backlogWatch;
   private final Versions versions = new Versions();
   private final ShardMachine machine;
   private final DiskWatch disks;
@@ -68,6 +70,7 @@ final class Replica implements ShardHost, LocalShard {
   private final Cursors cursors = new Cursors(this);
   private final StoreFolders folders;
   private volatile Store store;
+  private BuildMarks buildMarks;
   private volatile @Nullable RaftGroup<Long> raft;
   private volatile @Nullable Leader leader;
   private @Nullable ShardRole role;
@@ -99,6 +102,9 @@ final class Replica implements ShardHost, LocalShard {
     this.disks = new DiskWatch(peers.size() + 1);
     this.folders = folders;
     this.store = folders.open();
+    this.buildMarks = new BuildMarks(store);
+    this.catchUp = new CatchUp(scheduler::nanos);
+    this.backlogWatch = new BacklogWatch(this, catchUp);
     this.holdsDamaged = folders.holdsDamaged();
     this.machine = new ShardMachine(this, folders);
   }
@@ -169,6 +175,8 @@ final class Replica implements ShardHost, LocalShard {
     Store old = store;
     store = installed;
     digests.clear();
+    buildMarks = new BuildMarks(installed);
+    catchUp.forgetSnapshot();
     load();
     return old;
   }
@@ -223,6 +231,23 @@ final class Replica implements ShardHost, LocalShard {
   /** Returns whether the next command waits for trees. */
   boolean stalled() {
     return machine.stalled();
+  }
+
+  /** Returns whether it waits for trees that are being built, as opposed to copied. */
+  boolean waitsForBuild() {
+    return machine.waitsForBuild();
+  }
+
+  CatchUp catchUp() {
+    return catchUp;
+  }
+
+  BacklogWatch backlogWatch() {
+    return backlogWatch;
+  }
+
+  BuildMarks buildMarks() {
+    return buildMarks;
   }
 
   UnfinishedWork unfinished() {

@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,7 @@ final class ShardMachine implements StateMachine<Long> {
   private final StoreFolders folders;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private boolean stalled;
+  private boolean lacksBuild;
 
   ShardMachine(Replica replica, StoreFolders folders) {
     this.replica = replica;
@@ -61,6 +63,10 @@ final class ShardMachine implements StateMachine<Long> {
 
   boolean stalled() {
     return stalled;
+  }
+
+  boolean waitsForBuild() {
+    return stalled && lacksBuild;
   }
 
   /** Looks again at a command that was waiting for trees. */
@@ -131,6 +137,7 @@ final class ShardMachine implements StateMachine<Long> {
       if (!hasTrees(required)) {
         return;
       }
+      replica.buildMarks().note(logged.index(), required);
       boolean noted = replica.digests().note(logged.index(), required, store);
       Batch own = store.batch();
       results.add(replica.applier().apply(store, own, logged.index(), command));
@@ -154,6 +161,8 @@ final class ShardMachine implements StateMachine<Long> {
       LOG.debug("Shard {} waits for trees {}", replica.shard(), trees);
       Failpoints.reach("switch.stalled");
       replica.unfinished().changed();
+      lacksBuild = replica.store().forest().trees().keySet().containsAll(trees);
+      replica.backlogWatch().stalled();
       Trees.failure(replica.store(), trees).ifPresent(replica::refetch);
     }
     return !stalled;
@@ -201,7 +210,12 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public boolean wantsSnapshot() {
-    return replica.role().wantsSnapshot();
+    return replica.role().wantsSnapshot() || replica.catchUp().wantsSnapshot();
+  }
+
+  @Override
+  public Priority snapshotPriority() {
+    return replica.catchUp().wantsSnapshot() ? Priority.AWAITED : replica.role().snapshotPriority();
   }
 
   @Override
@@ -234,9 +248,9 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
-  public void verify(Path checkpoint) {
+  public void verify(Path checkpoint, Supplier<Priority> priority) {
     try {
-      Storage.verify(checkpoint, replica.scheduler().budget(), Priority.AWAITED);
+      Storage.verify(checkpoint, replica.scheduler().budget(), priority);
     } catch (StoreException e) {
       throw forRaft(e);
     }

@@ -143,6 +143,14 @@ public final class ShardServer implements AutoCloseable {
                 CompletableFuture.completedFuture(request.logIndex())
                     .thenComposeAsync(this::digestsAt, loop)));
     registrations.add(
+        transport.serve(
+            group,
+            PeerRequests.ReadBacklog.class,
+            peers,
+            (_, request) ->
+                CompletableFuture.supplyAsync(
+                    () -> replica.buildMarks().after(request.appliedIndex()), loop)));
+    registrations.add(
         transport.receive(
             group,
             PeerRequests.Discard.class,

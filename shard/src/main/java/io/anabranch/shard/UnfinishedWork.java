@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the builds and copies that clients wait for and that this replica lacks, so that the lead
@@ -55,7 +54,6 @@ final class UnfinishedWork {
   private boolean due;
   private final Map<SwitchKey, Pace> paces = new HashMap<>();
   private long countsWithWorkForRole;
-  private @Nullable Long firstStalledAt;
 
   UnfinishedWork(Replica replica) {
     this.replica = replica;
@@ -88,16 +86,11 @@ final class UnfinishedWork {
       }
     }
     count = replica.leader() == null ? pieces : lasting;
-    if (replica.stalled() && firstStalledAt == null) {
-      firstStalledAt = replica.store().appliedIndex();
-    } else if (!replica.stalled() && replica.raft().status().caughtUp()) {
-      firstStalledAt = null;
-    }
     replica
         .store()
         .prioritizeBuilds(
             isAwaited() && !leavesToFollowers(pieces) ? Priority.AWAITED : Priority.BEHIND);
-    if (pieces > 0 || firstStalledAt != null) {
+    if (pieces > 0 || replica.catchUp().hurries()) {
       changed();
     }
   }
@@ -116,13 +109,13 @@ final class UnfinishedWork {
 
   /**
    * A replica that has stalled was not needed for the quorum. But if it is elected, no other could
-   * serve, or it would have handed over. And one that stalls again before it has caught up has
-   * builds queued, which at a low priority it might never work off.
+   * serve, or it would have handed over. And one whose builds queue up might never work them off at
+   * a low priority, unless a snapshot is about to replace them.
    */
   private boolean isAwaited() {
     return replica.leader() != null
         || replica.raft().status().role() == RaftStatus.Role.LEADER
-        || (firstStalledAt != null && replica.store().appliedIndex() > firstStalledAt)
+        || (replica.catchUp().hurries() && !replica.catchUp().wantsSnapshot())
         || (replica.role().switchQuorum() == BuildQuorum.MAJORITY && !replica.stalled());
   }
 

@@ -327,6 +327,16 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public long fileBytes() {
+    return rocks.fileBytes();
+  }
+
+  @Override
+  public long builtBytes() {
+    return builder.builtBytes();
+  }
+
+  @Override
   public long freeDiskBytes() {
     return Folders.freeBytes(folder);
   }
@@ -385,7 +395,7 @@ final class RocksStore implements Store, Ledger.Listener {
   public Donor openDonor(Path checkpoint, Set<String> verifiedFiles) {
     // Every replica takes these same files, so none would have a good copy of a bad block.
     Storage.verify(
-        checkpoint, verifiedFiles, storage.workers().scheduler().budget(), builder.priority());
+        checkpoint, verifiedFiles, storage.workers().scheduler().budget(), builder::priority);
     Path scratch = donors.resolve(Long.toString(donorCount.incrementAndGet()));
     return Failures.call(
         () -> new RocksDonor(rocks, ledger.staging(), storage.tuning(), checkpoint, scratch));

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** What the stores of one node share: a memory budget, and the threads that build trees. */
@@ -139,16 +140,17 @@ public final class Storage implements AutoCloseable {
    *
    * @throws StoreException if one is damaged
    */
-  public static void verify(Path checkpoint, Budget budget, Priority priority) {
+  public static void verify(Path checkpoint, Budget budget, Supplier<Priority> priority) {
     verify(checkpoint, Set.of(), budget, priority);
   }
 
-  static void verify(Path checkpoint, Set<String> verifiedFiles, Budget budget, Priority priority) {
+  static void verify(
+      Path checkpoint, Set<String> verifiedFiles, Budget budget, Supplier<Priority> priority) {
     Checksums.verify(
         checkpoint,
         table -> {
           if (!verifiedFiles.contains(table.getFileName().toString())) {
-            Duration wait = budget.spend(priority, Cost.CHECK, table.toFile().length());
+            Duration wait = budget.spend(priority.get(), Cost.CHECK, table.toFile().length());
             Uninterruptibles.sleepUninterruptibly(wait);
             verifyFile(table);
           }

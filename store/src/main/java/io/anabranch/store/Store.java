@@ -62,6 +62,15 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Returns the bytes of disk that a tree takes. */
   long diskBytes(TreeId tree);
 
+  /** Returns about the size of a {@link #checkpoint}. */
+  long fileBytes();
+
+  /**
+   * Returns the bytes that builds through files have read since the store opened, but for those
+   * that were given up.
+   */
+  long builtBytes();
+
   long freeDiskBytes();
 
   LogExtent logExtent();

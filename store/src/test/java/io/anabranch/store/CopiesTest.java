@@ -193,7 +193,7 @@ class CopiesTest {
 
   private static boolean passes(Path copy) {
     try {
-      Storage.verify(copy, Replica.SCHEDULER.budget(), Priority.AWAITED);
+      Storage.verify(copy, Replica.SCHEDULER.budget(), () -> Priority.AWAITED);
       return true;
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.DAMAGED) {

@@ -569,7 +569,7 @@ class StoreTest {
     Path checkpoint = folder.resolve("checkpoint");
     replica.store.checkpoint(checkpoint);
     Map<Path, Long> before = sizes(checkpoint);
-    Storage.verify(checkpoint, Replica.SCHEDULER.budget(), Priority.AWAITED);
+    Storage.verify(checkpoint, Replica.SCHEDULER.budget(), () -> Priority.AWAITED);
     assertThat(sizes(checkpoint)).isEqualTo(before);
 
     List<Path> files = new ArrayList<>(tables(checkpoint));
@@ -579,7 +579,7 @@ class StoreTest {
       byte[] sound = Files.readAllBytes(file);
       damage(file);
       assertThatThrownBy(
-              () -> Storage.verify(checkpoint, Replica.SCHEDULER.budget(), Priority.AWAITED),
+              () -> Storage.verify(checkpoint, Replica.SCHEDULER.budget(), () -> Priority.AWAITED),
               "%s",
               file)
           .matches(StoreException::isDamage);

@@ -199,6 +199,12 @@ public final class SeedCopier implements AutoCloseable {
         || (lost && (securedWithoutIt || host.scheduler().nanos() - offeredUntilNanos < 0));
   }
 
+  /** Says who waits for that snapshot. Any thread. */
+  public Priority snapshotPriority() {
+    SeedCopy present = copy;
+    return present != null ? present.priority() : isAwaited() ? Priority.AWAITED : Priority.BEHIND;
+  }
+
   /** Says in an operator's words why this replica cannot serve the mirror, if so. Any thread. */
   public @Nullable String waiting() {
     SeedCopy present = copy;

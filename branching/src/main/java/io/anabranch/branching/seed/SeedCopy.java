@@ -185,7 +185,7 @@ final class SeedCopy {
   private void fillIn() {
     Map<NodeId, SeedRequests.Answer> answers =
         scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
-    onlyHope = answers.values().stream().noneMatch(SeedRequests.Answer::hasRows);
+    noteHolders(answers);
     SeedSources.Step next = sources.next(answers);
     step = next;
     // Tries at a source that stays silent must not call off a snapshot that is on its way.
@@ -260,24 +260,38 @@ final class SeedCopy {
       scheduler.await(CompletableFuture.anyOf(running.exceptionally(_ -> null), timer));
       timer.cancel(false);
       if (adopted && !running.isDone()) {
-        cancelIfDeleted(running);
+        askPeers(source, running);
       }
     }
     scheduler.await(running);
   }
 
-  /** A stalled replica does not see the later command that deletes the mirror, but its peers do. */
-  private void cancelIfDeleted(CompletableFuture<Void> running) {
+  /**
+   * A stalled replica does not see the later command that deletes the mirror, but its peers do. And
+   * a copy that gives way to other work can stand still for seconds while its source is well.
+   */
+  private void askPeers(NodeId source, CompletableFuture<Void> running) {
     peers
         .ask(new SeedRequests.Seek(seed.generation()))
         .thenAccept(answers -> {
           if (SeedSources.isDeleted(answers)) {
             running.cancel(false);
+          } else if (!running.isDone()) {
+            noteHolders(answers);
+            if (priority() == Priority.BEHIND
+                && (source.equals(lender()) || answers.containsKey(source))) {
+              progress.touch();
+            }
           }
         });
   }
 
-  private Priority priority() {
+  private void noteHolders(Map<NodeId, SeedRequests.Answer> answers) {
+    onlyHope = answers.values().stream().noneMatch(SeedRequests.Answer::hasRows);
+  }
+
+  /** Says who waits for this replica to have the seed, however it comes. */
+  Priority priority() {
     return !adopted || onlyHope || awaited.getAsBoolean() ? Priority.AWAITED : Priority.BEHIND;
   }
 

@@ -79,12 +79,7 @@ public final class SeedFiles implements AutoCloseable {
 
   /** Removes a copy that cannot be used, whole or not. */
   CompletableFuture<Done> delete(String id) {
-    return host.scheduler()
-        .offload(() -> {
-          Folders.delete(folder(id));
-          Folders.delete(FileTransfer.partial(folder(id)));
-          return Done.DONE;
-        });
+    return transfer.delete(folder(id));
   }
 
   /** Removes what a crash left behind, but for the given seeds. */
@@ -102,11 +97,7 @@ public final class SeedFiles implements AutoCloseable {
   private void retire(String id) {
     if (!id.equals(inUse)) {
       Checkpoints.retire(folder(id), host.scheduler());
-      host.scheduler()
-          .offload(() -> {
-            Folders.delete(FileTransfer.partial(folder(id)));
-            return Done.DONE;
-          });
+      transfer.deletePartial(folder(id));
     }
   }
 

@@ -24,9 +24,17 @@ final class ChunkSource {
   private final Scheduler scheduler;
   private final int group;
   private final List<NodeId> sources;
+  private final CompletableFuture<?> fetch;
   private volatile int current;
 
-  ChunkSource(Transport transport, Scheduler scheduler, int group, List<NodeId> sources) {
+  /** Every wait for a piece fails once the fetch is cancelled. */
+  ChunkSource(
+      Transport transport,
+      Scheduler scheduler,
+      int group,
+      List<NodeId> sources,
+      CompletableFuture<?> fetch) {
+    this.fetch = fetch;
     this.transport = transport;
     this.scheduler = scheduler;
     this.group = group;
@@ -60,7 +68,8 @@ final class ChunkSource {
         !answer.isDone();
         patience = patience.multipliedBy(2)) {
       CompletableFuture<Void> timer = scheduler.after(patience);
-      scheduler.await(CompletableFuture.anyOf(answer.exceptionally(_ -> Chunks.GONE), timer));
+      scheduler.await(
+          CompletableFuture.anyOf(answer.exceptionally(_ -> Chunks.GONE), timer, fetch));
       timer.cancel(false);
       if (!answer.isDone()) {
         answer = answer.applyToEither(call(pending.source, pending.read), bytes -> bytes);

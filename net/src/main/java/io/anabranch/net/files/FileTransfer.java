@@ -1,10 +1,13 @@
 package io.anabranch.net.files;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
+import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -15,9 +18,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,6 +57,9 @@ public final class FileTransfer {
   private final Transport transport;
   private final Scheduler scheduler;
   private final int group;
+
+  /** When the last fetch or deletion of each folder will have left the disk alone. */
+  private final Map<Path, CompletableFuture<Void>> lastTurns = new ConcurrentHashMap<>();
 
   public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
     this.transport = transport;
@@ -97,8 +106,8 @@ public final class FileTransfer {
    * {@link #partial}, where a later fetch of the same manifest resumes it.
    *
    * <p>The future fails with {@link SourceGoneException}, with a {@link CallException} when no
-   * source answers, or with an UncheckedIOException. Cancelling it stops the copy within a few
-   * pieces.
+   * source answers, or with an UncheckedIOException. Cancelling it stops the copy, and the next
+   * fetch of the folder waits until it has stopped.
    *
    * @param priority says for each piece who waits for the copy, to the budgets at both ends
    */
@@ -108,18 +117,58 @@ public final class FileTransfer {
       Path folder,
       Supplier<Priority> priority,
       FetchListener listener) {
-    return new FolderFetch(
-            new ChunkSource(transport, scheduler, group, sources),
-            scheduler,
-            manifest,
-            folder,
-            priority,
-            listener)
-        .start();
+    var result = new CompletableFuture<Void>();
+    var source = new ChunkSource(transport, scheduler, group, sources, result);
+    var fetch = new FolderFetch(source, scheduler, manifest, folder, priority, listener, result);
+    inTurn(folder, () -> scheduler.spawn("fetch", fetch::run))
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            result.complete(null);
+          } else {
+            result.completeExceptionally(Futures.cause(failure));
+          }
+        });
+    return result;
   }
 
-  /** Returns where an unfinished fetch keeps its files. A caller that gives up deletes it. */
-  public static Path partial(Path folder) {
+  /** Deletes a folder, whole or not, once its fetches have ended. */
+  public CompletableFuture<Done> delete(Path folder) {
+    return deleteInTurn(folder, List.of(folder, partial(folder)));
+  }
+
+  /** Deletes a folder if it is whole once its fetches have ended, and leaves work to resume. */
+  public CompletableFuture<Done> deleteWhole(Path folder) {
+    return deleteInTurn(folder, List.of(folder));
+  }
+
+  /** Deletes what an unfinished fetch has left, once the folder's fetches have ended. */
+  public CompletableFuture<Done> deletePartial(Path folder) {
+    return deleteInTurn(folder, List.of(partial(folder)));
+  }
+
+  private CompletableFuture<Done> deleteInTurn(Path folder, List<Path> paths) {
+    return inTurn(
+        folder,
+        () ->
+            scheduler.offload(() -> {
+              paths.forEach(Folders::delete);
+              return Done.DONE;
+            }));
+  }
+
+  private CompletableFuture<Done> inTurn(Path folder, Supplier<CompletableFuture<Done>> work) {
+    var turn = new CompletableFuture<Void>();
+    return Objects.requireNonNullElse(
+            lastTurns.put(folder, turn), CompletableFuture.<Void>completedFuture(null))
+        .thenCompose(_ -> work.get())
+        .whenComplete((_, _) -> {
+          lastTurns.remove(folder, turn);
+          turn.complete(null);
+        });
+  }
+
+  /** Returns where an unfinished fetch keeps its files. */
+  static Path partial(Path folder) {
     return folder.resolveSibling(folder.getFileName() + ".partial");
   }
 

@@ -2,7 +2,6 @@ package io.anabranch.net.files;
 
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
-import io.anabranch.base.Futures;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
@@ -51,7 +50,7 @@ final class FolderFetch {
   private final FetchListener listener;
   private final Queue<FileManifest.Entry> remaining;
   private final AtomicLong bytesHeld = new AtomicLong();
-  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private final CompletableFuture<Void> result;
 
   FolderFetch(
       ChunkSource source,
@@ -59,7 +58,9 @@ final class FolderFetch {
       FileManifest manifest,
       Path folder,
       Supplier<Priority> priority,
-      FetchListener listener) {
+      FetchListener listener,
+      CompletableFuture<Void> result) {
+    this.result = result;
     this.priority = priority;
     this.source = source;
     this.scheduler = scheduler;
@@ -72,20 +73,9 @@ final class FolderFetch {
     remaining = new ConcurrentLinkedQueue<>(manifest.files());
   }
 
-  CompletableFuture<Void> start() {
-    scheduler
-        .spawn("fetch", this::run)
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            result.complete(null);
-          } else {
-            result.completeExceptionally(Futures.cause(failure));
-          }
-        });
-    return result;
-  }
-
-  private Done run() {
+  /** Copies until it is done, or the result is cancelled. */
+  Done run() {
+    requireWanted();
     if (!Files.exists(folder)) {
       onDisk(this::prepare);
       scheduler.await(
@@ -188,7 +178,9 @@ final class FolderFetch {
         onDisk(() -> write(channel, next.read().offset(), piece));
       }
       listener.holds(bytesHeld.addAndGet(next.read().length()));
-      scheduler.await(scheduler.budget().admit(priority.get(), Cost.COPY, next.read().length()));
+      CompletableFuture<Void> paid =
+          scheduler.budget().admit(priority.get(), Cost.COPY, next.read().length());
+      scheduler.await(CompletableFuture.anyOf(paid, result));
     }
   }
 

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,6 +133,40 @@ class FileTransferTest {
     held[Chunks.BYTES + 1] ^= 1;
     Files.write(draft, held);
     fetch("a", SOURCE);
+    assertCopied();
+  }
+
+  @Test
+  void aFetchWaitsUntilTheCancelledOneHasLeftItsFolder() {
+    var manifest = FileManifest.of("a", original);
+    Path copy = parent.resolve("copy");
+    var busy = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    var first =
+        receiver.fetch(
+            List.of(SOURCE),
+            manifest,
+            copy,
+            () -> Priority.AWAITED,
+            _ -> {
+              busy.complete(null);
+              released.join();
+            });
+    busy.join();
+    first.cancel(false);
+
+    var overlapped = new AtomicBoolean();
+    var second =
+        receiver.fetch(
+            List.of(SOURCE),
+            manifest,
+            copy,
+            () -> Priority.AWAITED,
+            _ -> overlapped.compareAndSet(false, !released.isDone()));
+    scheduler.sleep(Duration.ofMillis(200));
+    released.complete(null);
+    scheduler.await(second);
+    assertThat(overlapped).isFalse();
     assertCopied();
   }
 

@@ -1,6 +1,7 @@
 package io.anabranch.shard.role;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
@@ -99,6 +100,11 @@ public interface ShardRole extends AutoCloseable {
   /** Returns whether a peer's state should replace this replica's. Any thread. */
   default boolean wantsSnapshot() {
     return false;
+  }
+
+  /** Says who waits for the snapshot that it {@linkplain #wantsSnapshot wants}. Any thread. */
+  default Priority snapshotPriority() {
+    return Priority.AWAITED;
   }
 
   /** Says in an operator's words what the role keeps this replica waiting for. Any thread. */

@@ -56,6 +56,20 @@ public final class PeerRequests {
   /** Asks a replica how far it is with some trees. */
   public record ReadProgress(List<TreeId> trees) implements Request<TreeProgress> {}
 
+  /** Asks what is left to build for a replica that has applied the log so far. */
+  public record ReadBacklog(long appliedIndex) implements Request<Backlog> {}
+
+  /**
+   * What builds have read of their sources, on the replica that answers.
+   *
+   * @param nextBytes for the next entry that needs trees
+   * @param laterBytes since that entry
+   * @param snapshotBytes the size of that replica's state
+   */
+  public record Backlog(long nextBytes, long laterBytes, long snapshotBytes) {
+    public static final Backlog NONE = new Backlog(0, 0, 0);
+  }
+
   /** Asks a replica what it noted of the trees that an entry names. */
   public record ReadDigests(long logIndex) implements Request<Digests> {}
 

@@ -3,6 +3,7 @@ package io.anabranch.simulation.raft;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.net.Transport;
 import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.Raft;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A state machine for one life of a member, which also plays the member's clients. */
 final class HashMachine implements StateMachine<Long> {
@@ -217,7 +219,7 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
-  public void verify(Path checkpoint) {
+  public void verify(Path checkpoint, Supplier<Priority> priority) {
     if (Files.exists(checkpoint.resolve(BAD_BLOCK))) {
       world.count("damaged checkpoint");
       throw new DamagedStateException("a bad block", null);

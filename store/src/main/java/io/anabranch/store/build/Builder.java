@@ -55,6 +55,7 @@ public final class Builder {
 
   private Set<TreeId> paused = Set.of();
   private int smallJobs;
+  private long completedBytes;
   private boolean announcementDue;
   private volatile Runnable listener = () -> {};
   private volatile Priority priority = Priority.AWAITED;
@@ -226,6 +227,7 @@ public final class Builder {
     BuildProgress last = job.progress();
     try {
       ledger.complete(built, new Effort(last.rowsTotal(), last.bytesDone()));
+      completedBytes += last.bytesDone();
     } catch (StoreException e) {
       fail(job, e);
     }
@@ -265,6 +267,11 @@ public final class Builder {
           }
           listener.run();
         });
+  }
+
+  public long builtBytes() {
+    return completedBytes
+        + jobs.values().stream().mapToLong(job -> job.progress().bytesDone()).sum();
   }
 
   public BuildProgress progress(TreeId id) {

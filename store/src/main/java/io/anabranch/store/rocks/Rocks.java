@@ -1,7 +1,7 @@
 package io.anabranch.store.rocks;
 
-import io.anabranch.base.Caching;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Caching;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.row.KeyRange;

@@ -1,0 +1,54 @@
+package io.anabranch.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.shard.term.PeerRequests.Backlog;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** A follower waits for a build of 100 bytes, and its leader holds 300. */
+class CatchUpTest {
+  private static final long ROOMY = 1000;
+
+  private final AtomicLong nanos = new AtomicLong();
+  private final CatchUp catchUp = new CatchUp(nanos::get);
+
+  private void hear(long laterBytes, long freeDiskBytes) {
+    catchUp.heard(new Backlog(100, laterBytes, 300), freeDiskBytes);
+  }
+
+  @Test
+  void oneBuildAndSomeSmallOnesAreNoHurry() {
+    hear(10, ROOMY);
+    assertThat(catchUp.hurries()).isFalse();
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+  }
+
+  @Test
+  void aQueueIsWorkedOffToItsEndAndAMinuteBeyond() {
+    hear(100, ROOMY);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+    nanos.addAndGet(Duration.ofSeconds(50).toNanos());
+    hear(0, ROOMY);
+    assertThat(catchUp.hurries()).isTrue();
+    nanos.addAndGet(Duration.ofSeconds(11).toNanos());
+    assertThat(catchUp.hurries()).isFalse();
+  }
+
+  @Test
+  void aSnapshotIsWantedUntilOnlyOneBuildIsLeft() {
+    hear(700, ROOMY);
+    hear(100, 400);
+    assertThat(catchUp.wantsSnapshot()).isTrue();
+    hear(0, 400);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+  }
+
+  @Test
+  void noSnapshotFillsTheDisk() {
+    hear(700, 400);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+    assertThat(catchUp.hurries()).isTrue();
+  }
+}
