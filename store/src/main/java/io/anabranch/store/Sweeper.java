@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import java.util.ArrayList;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
@@ -128,25 +129,46 @@ final class Sweeper {
     }
   }
 
-  private boolean sweep(Census census) {
-    // A restart must not come back to a shape that uses what is deleted.
-    workers.runChore(flush);
-    workers.runChore(() ->
-        rocks.call(_ -> {
-          deleteFolders(census);
-          return true;
-        }));
-    while (!census.views().stream().allMatch(View::isClosed)) {
-      workers.scheduler().sleep(POLL);
+  /** What a census found unused. */
+  private record Unused(List<Path> folders, List<Long> families, Garbage ranges) {
+    boolean isEmpty() {
+      return folders.isEmpty() && families.isEmpty() && ranges.isEmpty();
     }
-    Failpoints.reach("store.sweep");
-    workers.runChore(() -> deleteUnused(census));
-    if (!rocks.families().settled().containsAll(census.families())) {
-      deleteOrphans();
+  }
+
+  /**
+   * Most small schema changes release only spaces that were never written. They get no flush, which
+   * would soon have RocksDB rewrite the large tables beside them.
+   */
+  private boolean sweep(Census census) {
+    Unused unused = workers.chore(() -> rocks.call(_ -> unused(census)));
+    if (!workers.chore(unused::isEmpty)) {
+      delete(unused, census.views());
     }
     workers.runChore(rocks.families()::joinSmallFiles);
     workers.runChore(rocks::survey);
     return true;
+  }
+
+  private void delete(Unused unused, List<View> views) {
+    // A restart must not come back to a shape that uses what is deleted.
+    workers.runChore(flush);
+    workers.runChore(() ->
+        rocks.call(_ -> {
+          unused.folders().forEach(Folders::delete);
+          return true;
+        }));
+    while (!views.stream().allMatch(View::isClosed)) {
+      workers.scheduler().sleep(POLL);
+    }
+    Failpoints.reach("store.sweep");
+    workers.runChore(() -> {
+      unused.families().forEach(rocks.families()::drop);
+      unused.ranges().delete();
+    });
+    if (!unused.families().isEmpty()) {
+      deleteOrphans();
+    }
   }
 
   /** The sweep's own flush may have set off a compaction of a family that it then dropped. */
@@ -157,30 +179,28 @@ final class Sweeper {
     workers.runChore(rocks::deleteOrphans);
   }
 
-  private void deleteFolders(Census census) {
-    for (Path folder : Folders.list(builds)) {
-      String name = folder.getFileName().toString();
-      if (!census.folders().contains(name) && Long.parseLong(name) < census.nextSlot()) {
-        Folders.delete(folder);
-      }
-    }
-  }
-
-  private void deleteUnused(Census census) {
-    Garbage garbage = new Garbage(rocks);
+  private Unused unused(Census census) {
+    List<Path> folders =
+        Folders.list(builds).stream()
+            .filter(folder -> {
+              String name = folder.getFileName().toString();
+              return !census.folders().contains(name) && Long.parseLong(name) < census.nextSlot();
+            })
+            .toList();
+    var unused = new Unused(folders, new ArrayList<>(), new Garbage(rocks));
     Set<Space> used = census.shape().usedSpaces();
     used.addAll(census.alsoUsed());
     census.families().stream()
         .filter(family -> family != Space.LOG_FAMILY)
-        .forEach(family -> sweepFamily(census, used, family, garbage));
+        .forEach(family -> addFamily(census, used, family, unused));
     if (census.log().isEmpty()) {
       // No later flush may come to take its last files.
-      garbage.add(Space.LOG, census.log().trimmed());
+      unused.ranges().add(Space.LOG, census.log().trimmed());
     }
-    garbage.delete();
+    return unused;
   }
 
-  private void sweepFamily(Census census, Set<Space> spaces, long family, Garbage garbage) {
+  private static void addFamily(Census census, Set<Space> spaces, long family, Unused unused) {
     TreeSet<Long> used =
         spaces.stream()
             .filter(space -> space.family() == family)
@@ -188,14 +208,14 @@ final class Sweeper {
             .collect(Collectors.toCollection(TreeSet::new));
     boolean shared = family <= Space.SHARED_FAMILY;
     if (used.isEmpty() && !shared) {
-      rocks.families().drop(family);
+      unused.families().add(family);
       return;
     }
     used.add(shared ? census.nextSlot() : Long.MAX_VALUE);
     long from = shared ? Space.FIRST_FREE_SLOT : 0;
     for (long slot : used) {
       if (from < slot) {
-        garbage.addSlots(family, from, slot);
+        unused.ranges().addSlots(family, from, slot);
       }
       from = slot + 1;
     }

@@ -261,6 +261,20 @@ class StoreTest {
   }
 
   @Test
+  void droppingATreeThatWasNeverWrittenFlushesNothing() {
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, Tables.ROOT));
+    Replica.until(() -> replica.ask(Store::settled));
+    long durable = replica.store.durableIndex();
+
+    replica.reshape(Map.of(ROOT, Tables.ROOT));
+    Replica.until(() -> replica.ask(Store::settled));
+
+    assertThat(replica.store.durableIndex())
+        .isEqualTo(durable)
+        .isLessThan(replica.store.appliedIndex());
+  }
+
+  @Test
   void aSmallTreeLeavesTheDiskOfAnIdleStore() {
     load(3000);
     replica.store.flush();

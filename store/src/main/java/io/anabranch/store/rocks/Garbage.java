@@ -52,14 +52,24 @@ public final class Garbage {
     });
   }
 
+  /** Returns whether deleting would do nothing. Blocks. */
+  public boolean isEmpty() {
+    return rocks.call(db ->
+        ranges.stream().noneMatch(range -> holdsAny(db, range) || worthCompacting(db, range, false)));
+  }
+
+  private boolean holdsAny(RocksDB db, Range range) {
+    try (Scan scan = rocks.scan(db, range.family(), range.from().array(), range.to().array())) {
+      return scan.next();
+    }
+  }
+
   /** Returns whether the range held anything. */
   private boolean delete(RocksDB db, Range range) throws RocksDBException {
     byte[] from = range.from().array();
     byte[] to = range.to().array();
-    try (Scan scan = rocks.scan(db, range.family(), from, to)) {
-      if (!scan.next()) {
-        return false;
-      }
+    if (!holdsAny(db, range)) {
+      return false;
     }
     db.deleteFilesInRanges(handle(range), List.of(from, to), false);
     db.deleteRange(handle(range), rocks.unlogged(), from, to);
