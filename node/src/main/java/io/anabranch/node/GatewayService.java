@@ -17,6 +17,7 @@ record GatewayService(Gateway gateway) implements Service {
     // So that neither a client's first statement nor a failover waits for a handshake.
     node.keepConnectedToShards(Lane.FOREGROUND);
     node.keepConnectedToShards(Lane.CONTROL);
+    node.topology().catalog().forEach(id -> node.transport().keepConnected(id, Lane.FOREGROUND));
     // As on shard nodes, a cluster without replicas promises nothing of a restart.
     if (config.cluster() == Cluster.PRODUCTION
         && node.topology().production().getFirst().size() > 1) {

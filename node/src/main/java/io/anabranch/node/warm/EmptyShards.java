@@ -1,5 +1,8 @@
 package io.anabranch.node.warm;
 
+import io.anabranch.protocol.sql.Tuple;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
@@ -44,10 +47,15 @@ final class EmptyShards {
   /** Long enough for a gateway to ask again. */
   private static final Duration ELECTION = Duration.ofMillis(25);
 
+  /** What every query finds: a number and a text. */
+  private static final Tuple ROW = Tuple.of(List.of(Type.BIGINT, Type.TEXT), List.of(100L, "memo"));
+
   private static final Seen SEEN = new Seen(0, 0, 0);
 
   private final Scheduler scheduler;
   private final List<Transport> nodes;
+  private final AtomicLong ids = new AtomicLong();
+  private volatile Schema schema = Schema.EMPTY;
   private long term;
   private boolean leaving;
   private CompletableFuture<Void> elected = CompletableFuture.completedFuture(null);
@@ -57,23 +65,28 @@ final class EmptyShards {
     nodes = NODES.stream().map(id -> network.join(id, NodeKind.PRODUCTION_SHARD)).toList();
   }
 
-  void serve(String ddl, String user, String password) {
-    var context = new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 0);
-    Schema schema = SchemaEditor.apply(Schema.EMPTY, ddl, context).change().applyTo(Schema.EMPTY);
+  void serve(String user, String password) {
     var verifier = ScramVerifier.of(password, Bytes.utf8(user));
     var users = new SqlUsers(1, List.of(new SqlUsers.SqlUser(user, false, verifier)));
     var notice = new ShardRequests.Notice(1, Wire.encode(SqlUsers.class, users));
-    var written = new StatementRequests.Answer(page(1), 1, 0, 1, false, false, SEEN);
     serve(ShardRequests.Locate.class, (node, _) -> standing(node));
     answer(ShardRequests.ReadSchema.class, _ -> schema);
     answer(ShardRequests.ReadNotice.class, _ -> notice);
     answer(StatementRequests.ReadSeen.class, _ -> SEEN);
-    answer(StatementRequests.Autocommit.class, _ -> written);
-    answer(StatementRequests.Execute.class, _ -> written);
-    answer(StatementRequests.Query.class, _ -> new StatementRequests.Queried(page(0), 0, 0));
+    answer(StatementRequests.Autocommit.class, request -> write(request.statement()));
+    answer(StatementRequests.Execute.class, request -> write(request.statement()));
+    answer(StatementRequests.Query.class, request -> read(request.statement()));
     answer(StatementRequests.KeepAlive.class, _ -> Done.DONE);
+    answer(StatementRequests.Rollback.class, _ -> Done.DONE);
+    answer(StatementRequests.Rewind.class, _ -> Done.DONE);
     answer(CommitRequests.Commit.class, EmptyShards::vote);
     answer(CommitRequests.Conclude.class, _ -> new Position(1));
+  }
+
+  /** Changes the schema, which the gateway learns when its next statement is refused as stale. */
+  void swap(String ddl) {
+    var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 0);
+    schema = SchemaEditor.apply(schema, ddl, context).change().applyTo(schema);
   }
 
   /** Makes the leader leave in the middle of its next request, and the other node take over. */
@@ -92,8 +105,18 @@ final class EmptyShards {
     return new Vote(state, 0, 1, SEEN);
   }
 
-  private static Reply page(int count) {
-    return new Reply.Page(List.of(), count, List.of(), null, false);
+  private StatementRequests.Answer write(Statement statement) {
+    return new StatementRequests.Answer(reply(statement, List.of(), 1), 1, 0, 1, false, false, SEEN);
+  }
+
+  private StatementRequests.Queried read(Statement statement) {
+    return new StatementRequests.Queried(reply(statement, List.of(ROW), 0), 0, 0);
+  }
+
+  private Reply reply(Statement statement, List<Tuple> rows, int count) {
+    return statement.schemaVersion() < schema.version()
+        ? new Reply.Stale(schema)
+        : new Reply.Page(rows, count, List.of(), null, false);
   }
 
   private synchronized CompletableFuture<Standing> standing(NodeId node) {

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class GatewayRehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(GatewayRehearsal.class);
 
-  /** The JVM first compiles a method after 200 calls. */
-  private static final int ROUNDS = 200;
+  /** The JVM first compiles a method after 256 calls. */
+  private static final int ROUNDS = 300;
 
   private static final int ROUNDS_PER_LEADER = 100;
 
@@ -49,6 +49,14 @@ public final class GatewayRehearsal {
           "INSERT INTO t VALUES (?, 1, 100, 'memo', now())",
           UPDATE,
           "SELECT amount, memo FROM t WHERE id = ? AND line = 1");
+
+  /** The second undoes the first. */
+  private static final List<String> SWAPS =
+      List.of(
+          "ALTER TABLE t ALTER amount TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (amount / 5) STORED",
+          "ALTER TABLE t DROP tax, ALTER amount TYPE int");
+
+  private static final int ROUNDS_ACROSS_SWAPS = 10;
 
   private GatewayRehearsal() {}
 
@@ -70,7 +78,8 @@ public final class GatewayRehearsal {
     var address = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0);
     try (var network = new MemoryNetwork(scheduler)) {
       var empty = new EmptyShards(network, scheduler);
-      empty.serve(TABLE, USER, password);
+      empty.swap(TABLE);
+      empty.serve(USER, password);
       try (Gateway gateway =
               Gateway.start(
                   new Gateway.Settings(address, tls, false, scratch),
@@ -78,7 +87,7 @@ public final class GatewayRehearsal {
                   network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
                   scheduler);
           Connection client = connect(gateway.port(), tls != null, password)) {
-        return send(client) + transfer(client, empty);
+        return send(client) + transfer(client, empty) + crossSwaps(client, empty);
       }
     } finally {
       scheduler.shutDown();
@@ -127,6 +136,31 @@ public final class GatewayRehearsal {
           rows += update.executeUpdate();
         }
         client.commit();
+      }
+    }
+    return rows;
+  }
+
+  /**
+   * The compiler leaves out the steps that it has never seen taken. Without these, the first swaps
+   * would throw away the code that all statements run, and it would be compiled again under load.
+   * This comes last, since only steps of methods that have run often are noted.
+   */
+  private static long crossSwaps(Connection client, EmptyShards shards) throws SQLException {
+    long rows = 0;
+    for (boolean autocommit : List.of(false, true)) {
+      client.setAutoCommit(autocommit);
+      for (String sql : STATEMENTS) {
+        try (PreparedStatement prepared = client.prepareStatement(sql)) {
+          for (int round = 0; round < ROUNDS_ACROSS_SWAPS; round++) {
+            shards.swap(SWAPS.get(round % SWAPS.size()));
+            prepared.setLong(1, round);
+            rows += prepared.execute() ? 0 : prepared.getUpdateCount();
+            if (!autocommit) {
+              client.commit();
+            }
+          }
+        }
       }
     }
     return rows;

@@ -1,5 +1,7 @@
 package io.anabranch.node.warm;
 
+import java.util.Set;
+import io.anabranch.model.change.SchemaChange;
 import com.google.common.base.Preconditions;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.model.schema.Schema;
@@ -27,6 +29,11 @@ final class LeaderRehearsal {
       ALTER TABLE t ALTER count TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (amount / 5) STORED;
       CREATE UNIQUE INDEX ON t (amount, id)\
       """;
+  private static final List<String> SMALL_CHANGES =
+      List.of(
+          "CREATE TABLE small (id int PRIMARY KEY, v text)",
+          "ALTER TABLE small ADD n int, ALTER v SET NOT NULL; CREATE INDEX ON small (n)",
+          "DROP TABLE small");
   private static final long ATTEMPT = 1;
   private static final int BULK_ROWS = 20;
   private static final int WATCH_MILLIS = 1000;
@@ -60,6 +67,7 @@ final class LeaderRehearsal {
     long switchId = arm(CHANGE);
     statements.singleRows();
     statements.transfer(() -> swap(switchId));
+    SMALL_CHANGES.forEach(ddl -> swap(arm(ddl)));
     statements = new Statements(database);
   }
 
@@ -77,9 +85,11 @@ final class LeaderRehearsal {
   private long arm(String ddl) {
     Schema schema = database.refreshSchema();
     var context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 0);
-    var plan =
-        new SwitchPlan(schema.version(), SchemaEditor.apply(schema, ddl, context).change(), null);
+    SchemaChange change = SchemaEditor.apply(schema, ddl, context).change();
     long switchId = ids.incrementAndGet();
+    SwitchPlan plan =
+        new SwitchPlan(schema.version(), change, null)
+            .with(new SwitchPlan.Overlap(switchId, Set.of()));
     askAll(new SwitchRequests.Begin(DATABASE, switchId, plan));
     var watch = new SwitchRequests.Watch(DATABASE, switchId, WATCH_MILLIS);
     for (int watches = 1;

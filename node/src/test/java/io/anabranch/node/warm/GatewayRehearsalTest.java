@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class GatewayRehearsalTest {
   @Test
   void everyWriteIsAnsweredAndLeavesNoMetric(@TempDir Path folder) throws SQLException {
-    assertThat(GatewayRehearsal.play(null, folder)).isEqualTo(1000);
+    assertThat(GatewayRehearsal.play(null, folder)).isEqualTo(1540);
     assertThat(Metrics.globalRegistry.getMeters())
         .noneMatch(meter -> meter.getId().getName().startsWith("anabranch.gateway"));
   }
