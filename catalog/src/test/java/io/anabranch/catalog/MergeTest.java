@@ -188,6 +188,21 @@ class MergeTest extends CatalogFixture {
         .isLessThan(first / 10);
   }
 
+  @Test
+  void anEstimateLearnsHowLongASwitchTakesButNotFromAMergeThatWaited() {
+    double first = estimateOf("waited", "ALTER TABLE t ADD a int").expectedSeconds();
+    catalog.merge("waited", true);
+    catalog.clockError = Duration.ofMinutes(1);
+    catalog.merge("waited", false);
+    assertThat(estimateOf("slow", "ALTER TABLE t ADD b int").expectedSeconds()).isEqualTo(first);
+
+    catalog.merge("slow", true);
+    catalog.clockError = catalog.clockError.plusSeconds(1);
+    catalog.merge("slow", false);
+
+    assertThat(estimateOf("next", "ALTER TABLE t ADD c int").expectedSeconds()).isGreaterThan(1);
+  }
+
   private MergeStatus.Estimate estimateOf(String branch, String edit) {
     catalog.approved(branch, edit);
     return admin.mergeStatus(branch).estimate();

@@ -119,7 +119,7 @@ final class Reports {
         + "\n"
         + cost
         + "Expected time: "
-        + Words.seconds(estimate.expectedSeconds())
+        + Words.expectedTime(estimate.expectedSeconds())
         + "\n"
         + rows(merge)
         + standing(merge);

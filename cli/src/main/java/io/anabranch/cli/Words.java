@@ -1,5 +1,7 @@
 package io.anabranch.cli;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.base.TextTable;
 import java.time.Duration;
@@ -54,6 +56,13 @@ final class Words {
       return time.toHours() + " h " + time.toMinutesPart() + " min";
     }
     return (time.toMinutes() > 0 ? time.toMinutes() + " min " : "") + time.toSecondsPart() + " s";
+  }
+
+  /** Rounding a short time up to whole seconds would make it several times too long. */
+  static String expectedTime(double seconds) {
+    return seconds < 10
+        ? new BigDecimal(seconds, new MathContext(2)).toPlainString() + " s"
+        : seconds(seconds);
   }
 
   static Duration parseDuration(String text) {

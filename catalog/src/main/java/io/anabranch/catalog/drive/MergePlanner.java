@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import io.anabranch.api.Diff;
@@ -36,8 +38,8 @@ import java.util.stream.Stream;
  * Works out what a merge would do to production as it is now, and refuses one that cannot succeed.
  */
 public final class MergePlanner {
-  /** From the command to the branch's having production's schema, apart from the build. */
-  private static final double FIXED_SECONDS = 0.3;
+  /** What a merge that reads no rows is taken to last, until some have been timed. */
+  private static final double FIRST_SWITCH_SECONDS = 0.15;
 
   /** A node runs at most about so many builder threads. */
   private static final int MOST_PROCESSORS_OF_A_NODE = 16;
@@ -73,6 +75,8 @@ public final class MergePlanner {
     double forecast =
         Math.max(
             modelledSeconds(leader, sizes, costs), rehearsedSeconds(leader, branch, sizes, costs));
+    // Starting a build, verifying it and comparing the replicas take about as long as the switches.
+    double fixed = switchSeconds(state) * (costs.isEmpty() ? 1 : 2);
     return new Plan(
         diff,
         new Merge.Proposal(
@@ -81,9 +85,9 @@ public final class MergePlanner {
                     diff.warnings().stream(),
                     Keeping.warnings(state, diff.forProduction()).stream())
                 .toList(),
-            estimate(sizes, costs, FIXED_SECONDS + forecast * correction(state)),
+            estimate(sizes, costs, fixed + forecast * correction(state)),
             Rewrites.of(diff.forProduction()),
-            forecast == 0 ? null : new Merge.Timing(forecast, null)));
+            new Merge.Timing(forecast, null)));
   }
 
   private static MergeStatus.Estimate estimate(
@@ -114,7 +118,7 @@ public final class MergePlanner {
         copied,
         allRows,
         allBytes,
-        Math.round(10 * seconds) / 10.0,
+        Math.round(100 * seconds) / 100.0,
         scanned.isEmpty() ? null : scanned,
         copied.isEmpty() ? withoutCopy : MergeStatus.Work.COPY);
   }
@@ -177,17 +181,35 @@ public final class MergePlanner {
    * machines, and for how far builds must yield to its writes.
    */
   private static double correction(CatalogState state) {
-    double[] ratios =
+    return learned(
+        state,
+        timing -> timing.forecastSeconds() >= LEAST_SECONDS_TO_LEARN_FROM,
+        timing -> Objects.requireNonNull(timing.actualSeconds()) / timing.forecastSeconds(),
+        1);
+  }
+
+  /** Returns how long the last merges that read no rows took, which depends on the cluster. */
+  private static double switchSeconds(CatalogState state) {
+    return learned(
+        state,
+        timing -> timing.forecastSeconds() == 0,
+        timing -> Objects.requireNonNull(timing.actualSeconds()),
+        FIRST_SWITCH_SECONDS);
+  }
+
+  private static double learned(
+      CatalogState state,
+      Predicate<Merge.Timing> counts,
+      ToDoubleFunction<Merge.Timing> figure,
+      double otherwise) {
+    double[] figures =
         state.merges().sequencedValues().reversed().stream()
             .flatMap(merge -> Stream.ofNullable(merge.proposal().timing()))
-            .filter(timing ->
-                timing.actualSeconds() != null
-                    && timing.forecastSeconds() >= LEAST_SECONDS_TO_LEARN_FROM)
+            .filter(timing -> timing.actualSeconds() != null && counts.test(timing))
             .limit(MERGES_TO_LEARN_FROM)
-            .mapToDouble(
-                timing -> Objects.requireNonNull(timing.actualSeconds()) / timing.forecastSeconds())
+            .mapToDouble(figure)
             .toArray();
-    return ratios.length == 0 ? 1 : Quantiles.median().compute(ratios);
+    return figures.length == 0 ? otherwise : Quantiles.median().compute(figures);
   }
 
   private static double sum(

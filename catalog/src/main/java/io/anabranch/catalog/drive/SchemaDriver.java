@@ -360,6 +360,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
       }
       draft.put(branch.with(branch.definition().rebased(anchor)));
     }
+    draft
+        .state()
+        .latestMerge(database)
+        .filter(merge -> merge.adoptionId().equals(task.id()))
+        .ifPresent(merge -> draft.put(merge.adoptedAt(draft.now())));
     if (task.command() instanceof Task.RunDdl ddl) {
       draft.audit(
           task.user(),

@@ -1,5 +1,8 @@
 package io.anabranch.catalog.drive;
 
+import java.util.List;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableWork;
@@ -11,13 +14,16 @@ import io.anabranch.protocol.SwitchRequests.TableSize;
  * What a replica spends on one table's change. The figures are wall time on one processor, as
  * measured in journal/merges-side-by-side.md.
  *
- * @param indexes how many are built
+ * @param indexes those that are built
  */
-record TableCost(TableChange.Altered change, TableWork work, long indexes) {
-  private static final double SCAN_MICROS = 0.6;
+record TableCost(TableChange.Altered change, TableWork work, List<Index> indexes) {
+  private static final double SCAN_MICROS = 0.85;
   private static final double COPY_MICROS = 1.8;
   private static final double REKEY_MICROS = 8;
   private static final double INDEX_MICROS = 1.6;
+
+  /** An index that does not start as the key does has runs that overlap, and must be merged. */
+  private static final double SCATTERED_INDEX_MICROS = 2.6;
 
   /** A table whose rows take more disk than this costs as if it had more of them. */
   private static final int BYTES_OF_A_USUAL_ROW = 100;
@@ -33,12 +39,10 @@ record TableCost(TableChange.Altered change, TableWork work, long indexes) {
     // This also says which indexes a copy keeps, since that depends only on their own columns.
     var overOldRows = new InPlace(change.before(), change.after(), change.rows());
     boolean keepsKey = Translator.keepsKey(change.rows());
-    long built = 0;
-    for (Index index : change.after().indexes()) {
-      if (!keepsKey || overOldRows.equalIndexes(index).isEmpty()) {
-        built++;
-      }
-    }
+    List<Index> built =
+        change.after().indexes().stream()
+            .filter(index -> !keepsKey || overOldRows.equalIndexes(index).isEmpty())
+            .toList();
     return new TableCost(change, TableWork.of(change), built);
   }
 
@@ -50,17 +54,25 @@ record TableCost(TableChange.Altered change, TableWork work, long indexes) {
           case SCAN -> SCAN_MICROS;
           case COPY -> Translator.keepsKey(change.rows()) ? COPY_MICROS : REKEY_MICROS;
         };
-    return rows * (pass + indexes * INDEX_MICROS) / 1e6;
+    return rows * (pass + micros(indexes)) / 1e6;
   }
 
   /** A branch that copies a table builds all its indexes, where production keeps some. */
   double shareOfBranchCopy() {
-    return (COPY_MICROS + indexes * INDEX_MICROS)
-        / (COPY_MICROS + change.after().indexes().size() * INDEX_MICROS);
+    return (COPY_MICROS + micros(indexes)) / (COPY_MICROS + micros(change.after().indexes()));
+  }
+
+  private double micros(List<Index> built) {
+    ColumnId first = change.after().primaryKey().columns().getFirst();
+    Expr leading = change.after().column(first).reference();
+    return built.stream()
+        .mapToDouble(index ->
+            index.parts().getFirst().value().equals(leading) ? INDEX_MICROS : SCATTERED_INDEX_MICROS)
+        .sum();
   }
 
   long diskBytes(TableSize size) {
     return Math.round(
-        size.diskBytes() * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes * ROOM_OF_AN_INDEX));
+        size.diskBytes() * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes.size() * ROOM_OF_AN_INDEX));
   }
 }

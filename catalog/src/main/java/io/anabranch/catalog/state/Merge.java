@@ -1,5 +1,7 @@
 package io.anabranch.catalog.state;
 
+import java.time.Duration;
+import java.util.Objects;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
@@ -25,11 +27,14 @@ public record Merge(
     Signatures signatures,
     Standing standing,
     @Nullable Review reviewed) {
+  /** A merge that reads no rows and takes longer has waited for a person, a merge or a node. */
+  private static final Duration LONGEST_WITHOUT_A_WAIT = Duration.ofSeconds(5);
+
   /**
    * What the merge does to production.
    *
    * @param rewrites null in a merge that an older version planned
-   * @param timing null unless it has rows to build from
+   * @param timing null in a merge that an older version planned
    */
   public record Proposal(
       List<Diff.Change> changes,
@@ -47,10 +52,12 @@ public record Merge(
   }
 
   /**
-   * How long a build takes, from which later estimates learn.
+   * How long a merge takes, from which later estimates learn.
    *
-   * @param forecastSeconds before any correction by earlier merges
-   * @param actualSeconds null unless it was built in one go
+   * @param forecastSeconds of its build, before any correction by earlier merges; 0 if it has no
+   *     rows to build from
+   * @param actualSeconds of its build, or without one from the command until the branch had
+   *     production's schema; null unless that ran in one go
    */
   public record Timing(double forecastSeconds, @Nullable Double actualSeconds) {}
 
@@ -116,15 +123,29 @@ public record Merge(
 
   public Merge builtIn(double seconds) {
     Timing timing = proposal.timing();
-    return timing == null
-        ? this
-        : with(
-            new Proposal(
-                proposal.changes(),
-                proposal.warnings(),
-                proposal.estimate(),
-                proposal.rewrites(),
-                new Timing(timing.forecastSeconds(), seconds)));
+    return timing == null || timing.forecastSeconds() == 0 ? this : took(timing, seconds);
+  }
+
+  /** Notes when the branch of a merged merge had production's schema. */
+  public Merge adoptedAt(Instant now) {
+    Timing timing = proposal.timing();
+    Duration whole = Duration.between(Objects.requireNonNull(signatures.applied()).time(), now);
+    return timing != null
+            && timing.forecastSeconds() == 0
+            && whole.isPositive()
+            && whole.compareTo(LONGEST_WITHOUT_A_WAIT) < 0
+        ? took(timing, whole.toMillis() / 1000.0)
+        : this;
+  }
+
+  private Merge took(Timing timing, double seconds) {
+    return with(
+        new Proposal(
+            proposal.changes(),
+            proposal.warnings(),
+            proposal.estimate(),
+            proposal.rewrites(),
+            new Timing(timing.forecastSeconds(), seconds)));
   }
 
   public Merge approved(Act act) {
