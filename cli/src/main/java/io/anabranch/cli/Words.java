@@ -1,9 +1,9 @@
 package io.anabranch.cli;
 
-import java.math.BigDecimal;
-import java.math.MathContext;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.base.TextTable;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,5 @@
 package io.anabranch.store;
 
-import java.util.ArrayList;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
@@ -17,6 +16,7 @@ import io.anabranch.store.tree.Scratches;
 import io.anabranch.store.tree.Shape;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,7 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 import com.google.common.math.Quantiles;
 import com.google.common.primitives.Doubles;
 import io.anabranch.api.Diff;
@@ -29,7 +27,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleBiFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,14 +1,14 @@
 package io.anabranch.catalog.drive;
 
-import java.util.List;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableWork;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.protocol.SwitchRequests.TableSize;
+import java.util.List;
 
 /**
  * What a replica spends on one table's change. The figures are wall time on one processor, as
@@ -67,12 +67,15 @@ record TableCost(TableChange.Altered change, TableWork work, List<Index> indexes
     Expr leading = change.after().column(first).reference();
     return built.stream()
         .mapToDouble(index ->
-            index.parts().getFirst().value().equals(leading) ? INDEX_MICROS : SCATTERED_INDEX_MICROS)
+            index.parts().getFirst().value().equals(leading)
+                ? INDEX_MICROS
+                : SCATTERED_INDEX_MICROS)
         .sum();
   }
 
   long diskBytes(TableSize size) {
     return Math.round(
-        size.diskBytes() * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes.size() * ROOM_OF_AN_INDEX));
+        size.diskBytes()
+            * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes.size() * ROOM_OF_AN_INDEX));
   }
 }

@@ -1,13 +1,13 @@
 package io.anabranch.catalog.state;
 
-import java.time.Duration;
-import java.util.Objects;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

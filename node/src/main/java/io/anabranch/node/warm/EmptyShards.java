@@ -1,12 +1,10 @@
 package io.anabranch.node.warm;
 
-import io.anabranch.protocol.sql.Tuple;
-import io.anabranch.model.type.Type;
-import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.type.Type;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -24,6 +22,8 @@ import io.anabranch.protocol.sql.CommitRequests.Vote;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import java.time.Duration;
@@ -106,7 +106,8 @@ final class EmptyShards {
   }
 
   private StatementRequests.Answer write(Statement statement) {
-    return new StatementRequests.Answer(reply(statement, List.of(), 1), 1, 0, 1, false, false, SEEN);
+    return new StatementRequests.Answer(
+        reply(statement, List.of(), 1), 1, 0, 1, false, false, SEEN);
   }
 
   private StatementRequests.Queried read(Statement statement) {

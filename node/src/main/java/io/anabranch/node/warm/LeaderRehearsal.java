@@ -1,9 +1,8 @@
 package io.anabranch.node.warm;
 
-import java.util.Set;
-import io.anabranch.model.change.SchemaChange;
 import com.google.common.base.Preconditions;
 import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
@@ -19,6 +18,7 @@ import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Plays the parts of a gateway, the catalog and a mirror, so that a stage runs a leader's code. */

@@ -55,7 +55,8 @@ public final class Garbage {
   /** Returns whether deleting would do nothing. Blocks. */
   public boolean isEmpty() {
     return rocks.call(db ->
-        ranges.stream().noneMatch(range -> holdsAny(db, range) || worthCompacting(db, range, false)));
+        ranges.stream()
+            .noneMatch(range -> holdsAny(db, range) || worthCompacting(db, range, false)));
   }
 
   private boolean holdsAny(RocksDB db, Range range) {
