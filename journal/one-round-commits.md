@@ -46,16 +46,32 @@ Shards no longer call each other to commit. That removed `PairCommit`, the shard
 
 We first acknowledged at the votes. The fault checker then found two commits of one shard out of order, once in about 45,000 writes and with no fault: one began 2.2 ms after
 the other was acknowledged, and got the lower position. A shard gives the position when it logs the outcome, and nothing held later commits back. A live branch between the two positions shows a state that
-production never did. We had checked reads, cuts and positions for *covering* an acknowledged commit, and not their order. The simulation does not check that order either.
+production never did. We had checked reads, cuts and positions for *covering* an acknowledged commit, and not their order.
 
-| option | verdict |
-| --- | --- |
-| A shard logs no commit ahead of a transaction that was prepared when it arrived | Every write waits for others' rounds, and one transaction in doubt stops the shard. |
-| Acknowledge once every shard has queued the outcome, and have a new leader settle what it inherits first | One Raft round and one more trip. But the new leader must either stop for a silent shard, or give up the order after a time. Not built. |
-| Give the position at the vote | The change log would have gaps that a branch must wait at. Not built. |
-| **Acknowledge once every shard has applied the outcome** | Chosen. Exact under any fault, with no clock. |
+### What one round would cost
+
+Say that T writes shards S and R, and is acknowledged when both votes are logged. S's log then holds its own vote and nothing of R's, since carrying that to a majority of S
+*is* the second round. Now let S lose its leader, and let R and the gateway fall silent. S's next leader cannot tell two histories apart:
+
+1. R voted, and T was acknowledged. Every commit that S takes from now on must get a higher position than T.
+2. R never voted. T may not show anywhere, ever.
+
+When an unrelated write U arrives, it has three choices. It can wait for R or the gateway, for as long as they are silent. It can give U the next position, which breaks the order in the first
+history. Or it can keep a position free for T and give U a later one. So a design with one round **stops a healthy shard, breaks the order, or gives positions at the vote**. No clock would help:
+however long S waits, the first history stays possible.
+
+| option | round trips | verdict |
+| --- | --- | --- |
+| A shard logs no commit ahead of a transaction that was prepared when it arrived | 2 | Stops the shard. Every write also waits for others' rounds, with no fault at all. |
+| Acknowledge once every leader has queued the outcome, and have a new leader settle what it inherits first | 3 | Stops the shard, though seldom: a leader could log that a slow transaction will take both rounds, which leaves a crash just after R fell silent. That is what the loss of a rack looks like. A deposed leader also still queues outcomes, so its successor's question would have to force R to refuse. Not built. |
+| Give the position at the vote | 2 | Exact, and stops no write. But the store then holds U without T, which is the state at no position, so no seed or checkpoint could be taken while anything is prepared. A vote that is in doubt would hold every branch. A cut could no longer excuse a transaction that is held elsewhere, nor a swap translate one, since its position lies before theirs. Not built. |
+| Vote after each statement, so that `COMMIT` is the only round | 2 or more | The last statement's vote is still a round, hidden only as far as the client dawdles. Every statement would be logged, and readers would wait for open transactions. Not built. |
+| **Acknowledge once every shard has applied the outcome** | 4 | Chosen. Exact under any fault, with no clock. |
 
 So the goal of one round is **missed**: it is two, from three. A transfer into a hot row takes three, of which none is inside the lock.
+
+The simulation now checks this order, and one of its clients writes at the moment that a transfer is acknowledged. With the acknowledgement planted back at the votes, this check failed in two of
+the first twelve seeds. In the other ten an older check failed first, since the planted bug is cruder than ours was: it also loses positions and keeps locks.
 
 ## Hot rows
 
