@@ -50,6 +50,9 @@ gains nothing on machines that are sick or busy, which is also where it would ha
 | Acknowledge before the store is written, and write 16 commits at once | At most 7%. Every read would have to look through the open batch, and a failed write would come after its answer. |
 | A Bloom filter in each write buffer | At most 3%, and each family of each store would allocate one even when empty. |
 
+A later profile, on a busy machine and at 430 to 500 µs a write, found no further step to remove. The leader's thread woke about as often as it must, and the time was 30% in the kernel,
+18% in RocksDB, 40% in compiled Java and 8% in the JVM itself. No Java method had 1%. The kernel and RocksDB alone are over 200 µs, so 250 needs fewer packets or fewer keys, which are the options above.
+
 ## What it cost elsewhere
 
 Six alternating runs of `bench --shards 4 --rows 3000000` on 16 cores, the first three beside other work:

@@ -54,9 +54,26 @@ The first two rows leave out three warm-ups that ended early, after 34 to 39 s. 
 one long compilation looked like 2 s of quiet, and one such node then led with writes of up to 126 ms. The look is now 3 s, and less inlining makes
 compilations shorter.
 
+## What the rehearsals had left out
+
+The fault runs had clean restarts that held a write for 102 to 175 ms, so we logged each class that the nodes loaded through one restart, under transfers into a hot row. Two gaps showed.
+
+- **A gateway had never seen a leader leave.** At its first, it built the codecs of the refusals and linked the router's retries, on the network thread and with every write waiting.
+  That spanned 43 ms on an overloaded machine. Its throwaway shards now take transactions, and change their leader twice.
+- **The rehearsed wait for a lock never waited.** An update is sent only when it is awaited, which was after the holder's commit. So a new leader had run neither a queue for a lock nor a hot row's line. Two other threads now queue
+  behind a transfer, in every fourth round and across the handover.
+
+| classes loaded, one run each | before | after |
+| --- | --- | --- |
+| by the gateway, during its first handover | 10 | 0 |
+| of the shard's code, by the restarted node once it led again | 13 | 1 |
+
+With cores to spare, [a clean restart](../docs/performance.md#clean-restarts) now holds a write for under 50 ms. We did not time the earlier code in that way, so the gain in time is not known.
+Nor does this mend the fault runs. The three later misses that were traced, of 124 to 255 ms, came at no handover: a cold JVM was catching up beside a huge commit, on a machine with no idle core.
+
 ## What it does not mend
 
 - When a whole cluster starts, every node is cold. The setup above is then about a second behind for its first 8 s of load.
-- A gateway is not warmed. On one core it takes 7 to 9 s to keep up with 1,500 writes/s. The same options made that 4 to 7 s, but left the
+- A gateway was not warmed [at first](fewer-steps-in-a-write.md#a-gateways-first-minute). On one core it took 7 to 9 s to keep up with 1,500 writes/s. The same options made that 4 to 7 s, but left the
   slowest write at over a second and cost 4% of its throughput, so gateways do not get them.
 - Restarts in quick succession leave no warm replica. That is why `restart` waits, and why a stopping leader does.
