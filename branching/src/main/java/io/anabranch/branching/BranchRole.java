@@ -55,6 +55,7 @@ public final class BranchRole implements ShardRole {
   private @Nullable MirrorData data;
   private @Nullable Leadership leadership;
   private @Nullable Decoded next;
+  private volatile boolean awaitsFirstCopy;
 
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
@@ -101,9 +102,19 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public boolean awaitsFirstCopy() {
+    return awaitsFirstCopy;
+  }
+
+  @Override
   public void load() {
     data = new MirrorData(host.shard().store());
+    followMirror();
+  }
+
+  private void followMirror() {
     copier.follow();
+    awaitsFirstCopy = data().mirror().wanted() && data().mirror().tables() == null;
   }
 
   @Override
@@ -252,7 +263,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void applied() {
-    copier.follow();
+    followMirror();
     if (leadership != null) {
       leadership.feeder().stateChanged();
       leadership.builds().stateChanged();

@@ -30,6 +30,11 @@ final class PlacementPolicy {
     SLOWNESS(HandoverCause.SLOWNESS, Ticks.SLOW_STEADY),
     /** Replicas that finish within a moment of each other are not worth a handover. */
     UNFINISHED_WORK(HandoverCause.UNFINISHED_WORK, Ticks.HEARTBEAT + 2),
+    /**
+     * Work that is needed to serve soon ties the lead to its replica, and a machine that does it
+     * for two shards takes twice as long. So a new leader gives way before it is far ahead.
+     */
+    BALANCE_OF_WORK(HandoverCause.PREFERENCE, Ticks.PREFERRED_STEADY_AT_WORK),
     BALANCE(HandoverCause.PREFERENCE, Ticks.PREFERRED_STEADY),
     /** The policy never finds this reason itself, and only picks the successor. */
     REQUEST(HandoverCause.REQUEST, 1);
@@ -81,6 +86,7 @@ final class PlacementPolicy {
   private final Map<Reason, Integer> heldTicks = new EnumMap<>(Reason.class);
   private int troubledTicks;
   private int restTicks;
+  private int ticksLeftAsNew = Ticks.PREFERRED_STEADY;
   private int nextRestTicks = Ticks.AFTER_FAILED_HANDOVER;
   private long commitAtLastTick;
   private int workAtLastTick;
@@ -109,6 +115,7 @@ final class PlacementPolicy {
     troubledTicks =
         applies(leader.condition().fitness()) && leader.serving() ? 0 : troubledTicks + 1;
     restTicks = Math.max(0, restTicks - 1);
+    ticksLeftAsNew = Math.max(0, ticksLeftAsNew - 1);
     if (leader.condition().unfinishedWork() > workAtLastTick) {
       workKnownAt = leader.applying();
     }
@@ -198,7 +205,7 @@ final class PlacementPolicy {
   private boolean isDue(Reason reason, View view) {
     boolean mayWait = reason.cause.canWait();
     return !(mayWait && restTicks > 0)
-        && !(reason == Reason.BALANCE && view.leader().lending())
+        && !(reason.cause == HandoverCause.PREFERENCE && view.leader().lending())
         && successor(reason, view).isPresent();
   }
 
@@ -216,15 +223,23 @@ final class PlacementPolicy {
               && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
       case UNFINISHED_WORK ->
           isSound(leader, peer) && peer.applied() >= workKnownAt && hasLessWork(other, own);
+      case BALANCE_OF_WORK ->
+          needsWorkToServe
+              && ticksLeftAsNew > 0
+              && mayReturnTo(leader, peer)
+              && own.unfinishedWork() > 0
+              && other.unfinishedWork() == own.unfinishedWork();
       // Work may go faster on a leader, so equal counts do not make two replicas equal.
       case BALANCE ->
-          peer.id().equals(preferred)
-              && isSound(leader, peer)
-              && own.unfinishedWork() == 0
-              && other.unfinishedWork() == 0
-              && !isSlower(other, own);
+          mayReturnTo(leader, peer) && own.unfinishedWork() == 0 && other.unfinishedWork() == 0;
       case REQUEST -> true;
     };
+  }
+
+  private boolean mayReturnTo(Leader leader, Follower peer) {
+    return peer.id().equals(preferred)
+        && isSound(leader, peer)
+        && !isSlower(peer.condition(), leader.condition());
   }
 
   private boolean hasLessWork(Condition one, Condition than) {
@@ -254,7 +269,7 @@ final class PlacementPolicy {
   private static boolean waitsForWarmth(Reason reason, Leader leader, Follower peer) {
     return reason.cause.canWait()
         && peer.condition().cold()
-        && (reason == Reason.BALANCE || !leader.condition().cold());
+        && (reason.cause == HandoverCause.PREFERENCE || !leader.condition().cold());
   }
 
   /**

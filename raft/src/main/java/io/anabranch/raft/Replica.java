@@ -502,6 +502,9 @@ final class Replica {
 
   /** Returns the ticks for which this replica lets better candidates go first. */
   private int reluctance() {
+    if (following != null && machine.awaitsFirstCopy()) {
+      return Ticks.EMPTY_DELAY;
+    }
     if (fitness() != Fitness.READY) {
       return Ticks.UNFIT_DELAY;
     }

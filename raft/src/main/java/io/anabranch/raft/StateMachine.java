@@ -87,6 +87,15 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Returns whether this replica could answer nobody as leader, until it has copied its data. It
+   * then gives a silent leader longer, since an election would only throw that one's copy away. Any
+   * thread, and often.
+   */
+  default boolean awaitsFirstCopy() {
+    return false;
+  }
+
+  /**
    * Returns whether the leader's state should replace this one. Unlike {@link RaftGroup#refetch} it
    * gives nothing up until the snapshot is here, so the answer may change. Any thread, and often.
    */

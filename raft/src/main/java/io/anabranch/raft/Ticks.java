@@ -22,6 +22,9 @@ final class Ticks {
   /** Lets every fit replica time out before one that could only hand over. */
   static final int UNFIT_DELAY = 6;
 
+  /** Outlasts the pause of a cold process that starts a copy, and is little beside that copy. */
+  static final int EMPTY_DELAY = 2 * SECOND;
+
   /** Lets a better follower time out first, wherever in the spread the two fall. */
   static final int OUTRANKED_DELAY = ELECTION_SPREAD + 1;
 
@@ -60,6 +63,10 @@ final class Ticks {
   static final int OVERLOAD_PATIENCE = 600 * SECOND;
 
   static final int PREFERRED_STEADY = 10 * SECOND;
+
+  /** The wait for the preferred replica while each moment of a leader's work would be wasted. */
+  static final int PREFERRED_STEADY_AT_WORK = SECOND / 2;
+
   static final int SNAPSHOT_LEASE = 30 * SECOND;
 
   private Ticks() {}

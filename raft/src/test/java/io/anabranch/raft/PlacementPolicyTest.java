@@ -201,13 +201,46 @@ class PlacementPolicyTest {
   void workThatIsNeededToServeOutweighsDelays() {
     policy = new PlacementPolicy(PREFERRED, true, 0);
     leader.work = 1;
-    preferred.work = 1;
+    preferred.work = 2;
     other.work = 1;
     leader.delayMillis = 50;
+    assertThat(nextMove()).isEmpty();
+    preferred.work = 1;
     assertThat(nextMove()).isEmpty();
     other.work = 0;
     other.delayMillis = 500;
     assertThat(nextMove()).hasValue(new Move(Reason.UNFINISHED_WORK, OTHER, 4));
+  }
+
+  @Test
+  void aNewLeaderReturnsWorkThatIsNeededToServeBeforeItIsAhead() {
+    policy = new PlacementPolicy(PREFERRED, true, 0);
+    leader.work = 4;
+    preferred.work = 4;
+    other.work = 4;
+    assertThat(nextMove())
+        .hasValue(new Move(Reason.BALANCE_OF_WORK, PREFERRED, Ticks.PREFERRED_STEADY_AT_WORK));
+  }
+
+  @Test
+  void itKeepsThatWorkOnceItIsAheadOrHasLedForLong() {
+    policy = new PlacementPolicy(PREFERRED, true, 0);
+    leader.work = 3;
+    preferred.work = 4;
+    other.work = 4;
+    assertThat(nextMove()).isEmpty();
+    preferred.work = 3;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
+  void itDoesNotReturnThatWorkToASlowReplica() {
+    policy = new PlacementPolicy(PREFERRED, true, 0);
+    leader.work = 4;
+    preferred.work = 4;
+    other.work = 4;
+    preferred.delayMillis = 50;
+    assertThat(nextMove()).isEmpty();
   }
 
   private Optional<Move> nextMove() {

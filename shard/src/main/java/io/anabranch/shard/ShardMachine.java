@@ -209,6 +209,11 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public boolean awaitsFirstCopy() {
+    return replica.role().awaitsFirstCopy();
+  }
+
+  @Override
   public boolean wantsSnapshot() {
     return replica.role().wantsSnapshot() || replica.catchUp().wantsSnapshot();
   }

@@ -70,6 +70,11 @@ public interface ShardRole extends AutoCloseable {
     return 0;
   }
 
+  /** Returns whether this replica could answer nobody until it has copied its data. Any thread. */
+  default boolean awaitsFirstCopy() {
+    return false;
+  }
+
   /**
    * Returns work for another thread, which shortens this replica's next step of the switch, {@link
    * #beginSwitch} or {@link #swap}, if nothing changes in between. It has no other effect.

@@ -232,6 +232,11 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
+  public boolean awaitsFirstCopy() {
+    return member.awaitsFirstCopy;
+  }
+
+  @Override
   public boolean shortOfDisk() {
     return member.shortOfDisk;
   }

@@ -46,6 +46,7 @@ final class Member {
   int checkpoints;
   boolean shortOfDisk;
   int unfinishedWork;
+  boolean awaitsFirstCopy;
   boolean writing = true;
   boolean needsInstall;
   boolean stoppedCleanly;

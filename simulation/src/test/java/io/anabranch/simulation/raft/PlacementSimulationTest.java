@@ -43,6 +43,24 @@ class PlacementSimulationTest {
   }
 
   @Test
+  void followersWithoutACopyOutwaitAPauseOfTheirLeaderButNotItsLoss() {
+    Group.run(
+        3,
+        group -> {
+          Member copying = busyLeader(group);
+          group.members.forEach(member -> member.awaitsFirstCopy = true);
+          copying.process.pause(
+              group.world.between(Duration.ofMillis(500), Duration.ofMillis(1800)));
+          keepsLeading(group, copying, Duration.ofSeconds(5));
+          copying.process.pause(Duration.ofSeconds(4));
+          group.director.sleep(Duration.ofMillis(3500));
+          group.world.check(
+              group.others(copying).stream().anyMatch(Member::leads), "another leads");
+          group.converges();
+        });
+  }
+
+  @Test
   void aCrashInMidHandoverCostsOnlyTime() {
     Group.run(
         3,
