@@ -4,6 +4,7 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Unused;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -156,7 +157,7 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public Budget budget() {
     if (budget == null) {
-      budget = Budget.start(this, PROCESSORS, world.random()::nextDouble);
+      budget = Budget.start(this, PROCESSORS, () -> new Unused(world.random().nextDouble(), 0));
     }
     return budget;
   }

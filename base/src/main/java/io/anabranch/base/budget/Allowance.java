@@ -46,6 +46,15 @@ final class Allowance {
   /** With less than this share of the machine, a merge takes far longer and writes gain little. */
   private static final double LEAST_AWAITED_SHARE = 0.1;
 
+  /**
+   * A host that takes the processors makes writes slow and leaves nothing idle, however much the
+   * work rests. So the floor of awaited work rises by this part of what is taken.
+   */
+  private static final double PART_OF_STOLEN = 0.5;
+
+  /** Past this share, writes need all that is left. */
+  private static final double MOST_STOLEN_SHARE = 0.4;
+
   private static final double NEAR_FLOOR = 1.2;
 
   /**
@@ -56,6 +65,7 @@ final class Allowance {
    * @param wakeUps this node's waits for a processor
    * @param syncs its waits for the log's disk
    * @param idleShare of the processors that it may run on
+   * @param stolenShare of those, what the host of a virtual machine took
    * @param used the processors that its background work used
    * @param awaited whether any of that work is awaited
    */
@@ -65,6 +75,7 @@ final class Allowance {
       Tail.Count wakeUps,
       Tail.Count syncs,
       double idleShare,
+      double stolenShare,
       double used,
       boolean awaited) {}
 
@@ -92,7 +103,8 @@ final class Allowance {
     } else {
       processors += RETURN * (Math.max(start(seen.idleShare()), seen.used()) - processors);
     }
-    least = seen.awaited() ? leastAwaited : Shares.floor(Priority.BEHIND);
+    double stolen = most * Math.min(seen.stolenShare(), MOST_STOLEN_SHARE);
+    least = seen.awaited() ? leastAwaited + PART_OF_STOLEN * stolen : Shares.floor(Priority.BEHIND);
     processors = Math.clamp(processors, least, most);
   }
 

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
  * The processor and disk that a node grants to all of its background work, counted in processors.
@@ -38,6 +38,9 @@ public final class Budget {
   /** The kernel counts idle time in hundredths of a second, so one step's share is rough. */
   private static final double WEIGHT_OF_AN_IDLE_SHARE = 0.4;
 
+  /** Only a host that takes much for seconds should count. */
+  private static final double WEIGHT_OF_A_STOLEN_SHARE = 0.05;
+
   private static final int MOST_WRITES_OF_A_STALL = 1000;
   private static final long WRITES_REMEMBERED_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -56,7 +59,7 @@ public final class Budget {
 
   private final Scheduler scheduler;
   private final int processors;
-  private final DoubleSupplier idleProcessors;
+  private final Supplier<Unused> unused;
   private final Shares shares;
   private final Allowance allowance;
   private final Tail writes = new Tail();
@@ -74,13 +77,14 @@ public final class Budget {
   private long aboveFloorAt;
   private double writesPerSecond;
   private double idleShare = 1;
+  private double stolenShare;
   private int writesImputed;
   private long stepsWithoutWork;
 
-  private Budget(Scheduler scheduler, int processors, DoubleSupplier idleProcessors) {
+  private Budget(Scheduler scheduler, int processors, Supplier<Unused> unused) {
     this.scheduler = scheduler;
     this.processors = processors;
-    this.idleProcessors = idleProcessors;
+    this.unused = unused;
     granted = processors;
     steppedAt = scheduler.nanos();
     writtenAt = steppedAt - WRITES_REMEMBERED_NANOS;
@@ -93,10 +97,10 @@ public final class Budget {
   /**
    * Starts a budget that lasts as long as the scheduler's timers. Only for schedulers.
    *
-   * @param idleProcessors gives their idle share since it was last asked
+   * @param unused gives their unused shares since it was last asked
    */
-  public static Budget start(Scheduler scheduler, int processors, DoubleSupplier idleProcessors) {
-    var budget = new Budget(scheduler, processors, idleProcessors);
+  public static Budget start(Scheduler scheduler, int processors, Supplier<Unused> unused) {
+    var budget = new Budget(scheduler, processors, unused);
     budget.nap();
     return budget;
   }
@@ -216,7 +220,9 @@ public final class Budget {
     double used = shares.measure(length);
     boolean guarding = hasWrites(now);
     if (guarding && (used > 0 || ++stepsWithoutWork % STEPS_A_SECOND == 0)) {
-      idleShare += WEIGHT_OF_AN_IDLE_SHARE * (idleProcessors.getAsDouble() - idleShare);
+      Unused lately = unused.get();
+      idleShare += WEIGHT_OF_AN_IDLE_SHARE * (lately.idle() - idleShare);
+      stolenShare += WEIGHT_OF_A_STOLEN_SHARE * (lately.stolen() - stolenShare);
     }
     // A wait on this machine is slow if it alone would use up what a write may lose.
     long slack = Math.max(LEAST_SLACK_NANOS, (long) (writes.usualNanos() * SLACK_OF_A_COMMIT));
@@ -228,6 +234,7 @@ public final class Budget {
             wakeUps.endStep(now, slack),
             syncs.endStep(now, slack),
             idleShare,
+            stolenShare,
             guarding ? used : 0,
             shares.isUsed(Priority.AWAITED)));
     if (written.all() > 0) {

@@ -6,21 +6,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
- * Tells what share of their time the processors that this process may run on have been idle, since
+ * Tells what share of their time the processors that this process may run on have been unused, since
  * it was last asked. The JDK's own figure covers the whole machine, even under {@code taskset}.
  * Where the system does not say, they count as idle, and the budget goes by latencies alone.
  */
-public final class IdleProcessors implements DoubleSupplier {
+public final class IdleProcessors implements Supplier<Unused> {
   private static final String ALLOWED = "Cpus_allowed_list:";
   private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
   private static final int IDLE_COLUMN = 4;
   private static final int DISK_WAIT_COLUMN = 5;
 
   /** Later columns count a guest's time once more. */
-  private static final int LAST_COLUMN = 8;
+  private static final int STOLEN_COLUMN = 8;
 
   private static final int READINGS_OF_ONE_AFFINITY = 50;
 
@@ -29,14 +29,15 @@ public final class IdleProcessors implements DoubleSupplier {
   private long readings;
   private long idleTicks;
   private long allTicks;
-  private double share = 1;
+  private long stolenTicks;
+  private Unused shares = Unused.ALL_IDLE;
 
   public IdleProcessors(Path proc) {
     this.proc = proc;
   }
 
   @Override
-  public double getAsDouble() {
+  public Unused get() {
     try {
       BitSet before = allowed;
       if (readings++ % READINGS_OF_ONE_AFFINITY == 0) {
@@ -44,9 +45,9 @@ public final class IdleProcessors implements DoubleSupplier {
       }
       readTicks(allowed.equals(before));
     } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
-      share = 1;
+      shares = Unused.ALL_IDLE;
     }
-    return share;
+    return shares;
   }
 
   private BitSet readAllowed() throws IOException {
@@ -65,6 +66,7 @@ public final class IdleProcessors implements DoubleSupplier {
 
   private void readTicks(boolean comparable) throws IOException {
     long idle = 0;
+    long stolen = 0;
     long all = 0;
     try (var lines = Files.newBufferedReader(proc.resolve("stat"))) {
       // The first line is the sum of the others.
@@ -74,17 +76,23 @@ public final class IdleProcessors implements DoubleSupplier {
           line = lines.readLine()) {
         List<String> words = WORDS.splitToList(line);
         if (allowed.get(Integer.parseInt(words.getFirst().substring("cpu".length())))) {
-          for (int column = 1; column <= LAST_COLUMN; column++) {
+          for (int column = 1; column <= STOLEN_COLUMN; column++) {
             long ticks = Long.parseLong(words.get(column));
             all += ticks;
             idle += column == IDLE_COLUMN || column == DISK_WAIT_COLUMN ? ticks : 0;
+            stolen += column == STOLEN_COLUMN ? ticks : 0;
           }
         }
       }
     }
     if (comparable && all > allTicks) {
-      share = Math.clamp((double) (idle - idleTicks) / (all - allTicks), 0, 1);
+      double ticks = (double) (all - allTicks);
+      shares =
+          new Unused(
+              Math.clamp((idle - idleTicks) / ticks, 0, 1),
+              Math.clamp((stolen - stolenTicks) / ticks, 0, 1));
     }
+    stolenTicks = stolen;
     idleTicks = idle;
     allTicks = all;
   }

@@ -38,6 +38,7 @@ class BudgetTest {
   private boolean writing;
   private int busy;
   private int othersBusy;
+  private double stolenShare;
   private double recentlyBusy;
 
   /** Threads that each work for a millisecond at a time, and rest as they are told. */
@@ -120,6 +121,23 @@ class BudgetTest {
     var work = new Work(budget, AWAITED, 8);
     run(5);
     assertThat(work.processorsOver(60)).isCloseTo(0.8, within(0.02));
+    work.stopped = true;
+    var behind = new Work(budget, BEHIND, 8);
+    run(10);
+    assertThat(behind.processorsOver(10)).isCloseTo(0.1, within(0.02));
+  }
+
+  @Test
+  void theFloorOfAwaitedWorkRisesWithWhatTheHostTakes() {
+    usualP99();
+    othersBusy = PROCESSORS;
+    stolenShare = 0.3;
+    var work = new Work(budget, AWAITED, 8);
+    run(10);
+    assertThat(work.processorsOver(10)).isCloseTo(2, within(0.05));
+    stolenShare = 0.8;
+    run(10);
+    assertThat(work.processorsOver(10)).isCloseTo(2.4, within(0.05));
     work.stopped = true;
     var behind = new Work(budget, BEHIND, 8);
     run(10);
@@ -231,7 +249,7 @@ class BudgetTest {
 
   private Budget startBudget() {
     return Budget.start(
-        time, PROCESSORS, () -> Math.max(0, 1 - (recentlyBusy + othersBusy) / PROCESSORS));
+        time, PROCESSORS, () -> new Unused(Math.max(0, 1 - stolenShare - (recentlyBusy + othersBusy) / PROCESSORS), stolenShare));
   }
 
   /** Starts a thousand writes a second, and returns their p99 with nothing beside them. */

@@ -17,14 +17,14 @@ class IdleProcessorsTest {
     Files.writeString(proc.resolve("self/status"), "Name:\tjava\nCpus_allowed_list:\t0,2-3\n");
     var idle = new IdleProcessors(proc);
     writeTicks(0);
-    assertThat(idle.getAsDouble()).isEqualTo(1);
+    assertThat(idle.get()).isEqualTo(Unused.ALL_IDLE);
     writeTicks(10);
-    assertThat(idle.getAsDouble()).isEqualTo(0.5);
+    assertThat(idle.get()).isEqualTo(new Unused(0.5, 1.0 / 6));
   }
 
   @Test
   void aSystemThatDoesNotSayCountsAsIdle() {
-    assertThat(new IdleProcessors(proc).getAsDouble()).isEqualTo(1);
+    assertThat(new IdleProcessors(proc).get()).isEqualTo(Unused.ALL_IDLE);
   }
 
   /** Of the three, one is busy, one waits for the disk, and the host takes half of the last. */

@@ -8,6 +8,7 @@ import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.budget.Unused;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -99,7 +100,7 @@ class FileTransferTest {
   @Test
   void aBusyLenderHoldsItsPiecesBack() {
     // Beside writes, a machine of one processor starts by granting half of it, or 64 MiB a second.
-    Budget spent = Budget.start(scheduler, 1, () -> 1);
+    Budget spent = Budget.start(scheduler, 1, () -> Unused.ALL_IDLE);
     spent.wrote(List.of(1L), true);
     while (spent.processorsGranted() == 1) {
       scheduler.sleep(Budget.STEP);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Unused;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -24,7 +25,7 @@ class ThrottleTest {
   private final Throttle throttle = tuning.throttle();
 
   /** It never steps, so it gives housekeeping one processor and awaited work all that it asks. */
-  private final Budget budget = Budget.start(stopped(), 1, () -> 1);
+  private final Budget budget = Budget.start(stopped(), 1, () -> Unused.ALL_IDLE);
 
   private static SystemScheduler stopped() {
     var scheduler = new SystemScheduler();
