@@ -21,7 +21,7 @@ import java.util.function.Function;
 /**
  * A store with its loop and, in place of Raft, a list of commands that it replays after a crash.
  */
-final class Replica implements AutoCloseable {
+public final class Replica implements AutoCloseable {
   static final Scheduler SCHEDULER = new SystemScheduler();
 
   private static final Duration LIMIT = Duration.ofMinutes(2);
@@ -101,7 +101,7 @@ final class Replica implements AutoCloseable {
     }
   }
 
-  static void until(BooleanSupplier condition) {
+  public static void until(BooleanSupplier condition) {
     until(LIMIT, condition);
   }
 

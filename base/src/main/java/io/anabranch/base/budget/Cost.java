@@ -15,11 +15,11 @@ public enum Cost {
   /** A flush that somebody waits for, by the bytes that it writes. It reads many more. */
   FLUSH(16 << 20),
 
-  /** Other flushes, and compactions, by the bytes that they write. */
+  /** Other flushes, and compactions, by the bytes that they read from files and write. */
   REWRITE(32 << 20),
 
   /** Freeing a file's blocks, which goes through the journal and often on to the device. */
-  DELETE(64 << 20);
+  DELETE(256 << 20);
 
   private final double bytesPerProcessorSecond;
 
@@ -27,7 +27,7 @@ public enum Cost {
     this.bytesPerProcessorSecond = (double) bytesPerProcessorSecond;
   }
 
-  long nanos(long bytes) {
+  public long nanos(long bytes) {
     return (long) (bytes * 1e9 / bytesPerProcessorSecond);
   }
 

@@ -15,6 +15,9 @@ public final class Garbage {
   private static final long WORTH_COMPACTING_BYTES = 1 << 20;
   private static final long CHEAP_TO_COMPACT_BYTES = 4 << 20;
 
+  /** A compaction that is stopped loses its work, which less than a file is not worth. */
+  private static final long WORTH_STOPPING_BYTES = 64 << 20;
+
   private record Range(long family, Bytes from, Bytes to) {}
 
   private final Rocks rocks;
@@ -39,6 +42,9 @@ public final class Garbage {
   /** Deletes the ranges, and frees their disk where that is worth a compaction. Blocks. */
   public void delete() {
     rocks.run(db -> {
+      if (rocks.compacting() && ranges.stream().anyMatch(range -> size(range) > WORTH_STOPPING_BYTES)) {
+        deleteFilesFromUnderCompactions(db);
+      }
       List<Range> worthwhile = new ArrayList<>();
       for (Range range : ranges) {
         boolean held = delete(db, range);
@@ -65,6 +71,30 @@ public final class Garbage {
     }
   }
 
+  /**
+   * RocksDB deletes no file that a compaction is reading, and the sweep's own flush may just have
+   * started one, which would copy the dead rows. Nothing is written or flushed meanwhile, since
+   * that could wait for a compaction.
+   */
+  private void deleteFilesFromUnderCompactions(RocksDB db) throws RocksDBException {
+    db.abortAllCompactions();
+    try {
+      for (Range range : ranges) {
+        deleteFiles(db, range);
+      }
+    } finally {
+      db.resumeAllCompactions();
+    }
+  }
+
+  private void deleteFiles(RocksDB db, Range range) throws RocksDBException {
+    db.deleteFilesInRanges(handle(range), List.of(range.from().array(), range.to().array()), false);
+  }
+
+  private long size(Range range) {
+    return rocks.size(range.family(), range.from().array(), range.to().array());
+  }
+
   /** Returns whether the range held anything. */
   private boolean delete(RocksDB db, Range range) throws RocksDBException {
     byte[] from = range.from().array();
@@ -72,7 +102,7 @@ public final class Garbage {
     if (!holdsAny(db, range)) {
       return false;
     }
-    db.deleteFilesInRanges(handle(range), List.of(from, to), false);
+    deleteFiles(db, range);
     db.deleteRange(handle(range), rocks.unlogged(), from, to);
     return true;
   }
@@ -85,8 +115,7 @@ public final class Garbage {
     if (rocks.repeatable()) {
       return false;
     }
-    long bytes = rocks.size(range.family(), range.from().array(), range.to().array());
-    return bytes > WORTH_COMPACTING_BYTES
+    return size(range) > WORTH_COMPACTING_BYTES
         || (held && db.getColumnFamilyMetaData(handle(range)).size() <= CHEAP_TO_COMPACT_BYTES);
   }
 

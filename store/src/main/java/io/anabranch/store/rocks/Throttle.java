@@ -5,11 +5,14 @@ import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 
 /**
  * Holds the flushes, compactions and deletions of all of a node's databases to the node's budget.
- * RocksDB's own threads do that work, so it is given a rate and charged afterwards.
+ * RocksDB's own threads do that work, so it is given a rate and charged afterwards. The rate counts
+ * what compactions read too, since one that drops deleted rows writes nearly nothing.
  */
 public final class Throttle {
   /**
@@ -22,25 +25,39 @@ public final class Throttle {
   private static final long REFILL_MICROS = 8_000;
 
   /** Whatever the budget says, flushes must outrun the writes that fill the buffers. */
-  private static final double TIMES_WRITE_RATE = 6;
+  private static final double TIMES_WRITE_RATE = 12;
 
-  /** And compactions must clear their backlog in this time, so it cannot grow for good. */
+  /** And compactions must get the bytes of their backlog in this time, so it cannot grow for good. */
   private static final long SECONDS_TO_CATCH_UP = 300;
 
   private static final double STEPS_PER_SECOND = 1e9 / (double) Budget.STEP.toNanos();
 
-  /** The rate of writes is an average over about a second. */
+  /** Rates and prices are averages over about a second. */
   private static final double WEIGHT_OF_A_STEP = 0.1;
 
-  private final RateLimiter limiter = new RateLimiter(MOST_BYTES_PER_SECOND, REFILL_MICROS);
+  /** One odd reading must not stop compactions. */
+  private static final double MOST_TIMES_PRICE = 8;
+
+  private final RateLimiter limiter =
+      new RateLimiter(
+          MOST_BYTES_PER_SECOND, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.ALL_IO);
+  private final LongSupplier processorNanos;
   private final AtomicLong writtenInStep = new AtomicLong();
   private double writeRate;
   private long bytesThrough;
+  private long nanosThrough;
+  private double recentPrice;
+  private double recentNanos;
   private long gentlePerSecond = MOST_BYTES_PER_SECOND;
   private long hurriedPerSecond = MOST_BYTES_PER_SECOND;
   private int awaitedFlushes;
   private boolean hurriedInStep;
   private boolean closed;
+
+  /** Takes the processor time that flushes and compactions have used in all. */
+  Throttle(LongSupplier processorNanos) {
+    this.processorNanos = processorNanos;
+  }
 
   RateLimiter limiter() {
     return limiter;
@@ -57,22 +74,37 @@ public final class Throttle {
       return false;
     }
     boolean deferred = budget.isDeferred(Priority.HOUSEKEEPING);
-    stepRewrites(budget, deferred ? 0 : databases.stream().mapToLong(Rocks::backlogBytes).sum());
+    long bytes = limiter.getTotalBytesThrough() - bytesThrough;
+    bytesThrough += bytes;
+    stepRewrites(budget, bytes, deferred ? 0 : databases.stream().mapToLong(Rocks::backlogBytes).sum());
     stepDeletions(budget, databases);
     return true;
   }
 
-  private void stepRewrites(Budget budget, long backlogBytes) {
+  void stepRewrites(Budget budget, long bytes, long backlogBytes) {
     writeRate += WEIGHT_OF_A_STEP * (writtenInStep.getAndSet(0) * STEPS_PER_SECOND - writeRate);
     long least = (long) (writeRate * TIMES_WRITE_RATE) + backlogBytes / SECONDS_TO_CATCH_UP;
-    long bytes = limiter.getTotalBytesThrough() - bytesThrough;
-    bytesThrough += bytes;
     long hurried = hurriedInStep ? bytes : 0;
     hurriedInStep = awaitedFlushes > 0;
     hurriedPerSecond = Math.max(least, budget.meter(Priority.AWAITED, Cost.FLUSH, hurried));
-    gentlePerSecond =
-        Math.max(least, budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, bytes - hurried));
+    double times = timesPrice(bytes);
+    long granted = budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, (long) ((bytes - hurried) * times));
+    gentlePerSecond = Math.max(least, (long) (granted / times));
     setRate();
+  }
+
+  /**
+   * Returns how much more than their price the latest bytes took. The processor works by the entry,
+   * and a file of an index has many more of those than a file of rows.
+   */
+  private double timesPrice(long bytes) {
+    if (bytes > 0) {
+      long nanos = processorNanos.getAsLong() - nanosThrough;
+      nanosThrough += nanos;
+      recentNanos += WEIGHT_OF_A_STEP * (nanos - recentNanos);
+      recentPrice += WEIGHT_OF_A_STEP * (Cost.REWRITE.nanos(bytes) - recentPrice);
+    }
+    return Math.clamp(recentNanos / Math.max(1, recentPrice), 1, MOST_TIMES_PRICE);
   }
 
   private static void stepDeletions(Budget budget, Collection<Rocks> databases) {

@@ -27,7 +27,7 @@ public final class Tuning implements AutoCloseable {
   }
 
   private final List<AbstractNativeReference> owned = new ArrayList<>();
-  private final Throttle throttle = new Throttle();
+  private final Throttle throttle = new Throttle(new BackgroundTime());
   private final long writeBufferBytes;
   private final boolean repeatable;
   private final ColumnFamilyOptions treeFamily;

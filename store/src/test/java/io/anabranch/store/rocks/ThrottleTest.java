@@ -1,6 +1,7 @@
 package io.anabranch.store.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SystemScheduler;
@@ -13,7 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.atomic.AtomicLong;
+import io.anabranch.base.budget.Cost;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class ThrottleTest {
@@ -72,6 +77,45 @@ class ThrottleTest {
   }
 
   @Test
+  void bytesThatTakeMoreProcessorThanTheirPriceGetFewerOfThem() {
+    var nanos = new AtomicLong();
+    var timed = new Throttle(nanos::get);
+    for (int times : new int[] {4, 1}) {
+      for (int step = 0; step < 100; step++) {
+        nanos.addAndGet(times * Cost.REWRITE.nanos(MIB));
+        timed.stepRewrites(budget, MIB, 0);
+      }
+      assertThat(timed.limiter().getBytesPerSecond()).isCloseTo(32 * MIB / times, withinPercentage(1));
+    }
+    timed.close();
+  }
+
+  @Test
+  void aCompactionThatOnlyDropsRowsPaysForReadingThem() {
+    try (Rocks rocks = open("one")) {
+      write(rocks, 4);
+      rocks.families().flush();
+      rocks.run(db -> db.deleteRange(rocks.unlogged(), new byte[0], new byte[] {-1}));
+      rocks.families().flush();
+      long before = throttle.limiter().getTotalBytesThrough();
+      Compactions.compact(rocks, Space.RECORDS_FAMILY);
+      assertThat(throttle.limiter().getTotalBytesThrough() - before).isGreaterThan(4 * MIB);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theTimeOfRocksThreadsIsKnown() {
+    try (Rocks rocks = open("one")) {
+      var time = new BackgroundTime();
+      long before = time.getAsLong();
+      write(rocks, 4);
+      rocks.families().flush();
+      assertThat(time.getAsLong()).isGreaterThan(before);
+    }
+  }
+
+  @Test
   void theDatabasesThatHoldTrashShareOneRateOfDeletion() throws IOException {
     try (Rocks one = open("one");
         Rocks other = open("other");
@@ -81,13 +125,13 @@ class ThrottleTest {
       for (String name : List.of("one", "other")) {
         try (var file =
             new RandomAccessFile(folder.resolve(name + "/1.sst.trash").toFile(), "rw")) {
-          file.setLength(64 * MIB);
+          file.setLength(256 * MIB);
         }
       }
       all.forEach(Rocks::survey);
       throttle.step(budget, all);
-      assertThat(one.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(32 * MIB);
-      assertThat(other.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(32 * MIB);
+      assertThat(one.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(128 * MIB);
+      assertThat(other.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(128 * MIB);
     }
   }
 

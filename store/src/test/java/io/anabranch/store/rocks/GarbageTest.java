@@ -1,0 +1,76 @@
+package io.anabranch.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
+import io.anabranch.base.Bytes;
+import java.nio.file.Path;
+import io.anabranch.store.Replica;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GarbageTest {
+  private static final long MIB = 1 << 20;
+  private static final int ROWS_IN_A_MIB = 64;
+  private static final Space DEAD = new Space(Space.SHARED_FAMILY, 100);
+  private static final Space LIVE = new Space(Space.SHARED_FAMILY, 101);
+
+  @TempDir Path folder;
+
+  @Test
+  void aLargeRangeIsDeletedFromUnderACompactionWithoutBeingCopied() {
+    try (var tuning = new Tuning(8 * MIB, 128 * MIB, false);
+        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
+      var limiter = tuning.throttle().limiter();
+      write(rocks, DEAD, 80 * ROWS_IN_A_MIB, 1);
+      rocks.families().flushGently();
+      Compactions.compact(rocks, Space.SHARED_FAMILY);
+      limiter.setBytesPerSecond(16 * MIB);
+      startCompaction(rocks, DEAD);
+      Replica.until(rocks::compacting);
+
+      long before = limiter.getTotalBytesThrough();
+      var garbage = new Garbage(rocks);
+      garbage.addSlots(DEAD.family(), DEAD.slot(), LIVE.slot());
+      garbage.delete();
+      assertThat(limiter.getTotalBytesThrough() - before).isLessThan(80 * MIB);
+      assertThat(rocks.fileBytes()).isLessThan(MIB);
+      assertThat(rocks.get(LIVE, key(0))).isNotNull();
+      assertThat(rocks.wedged()).isFalse();
+
+      limiter.setBytesPerSecond(1024 * MIB);
+      startCompaction(rocks, LIVE);
+      Replica.until(() -> filesOnTop(rocks) < 4);
+    }
+  }
+
+  /** Flushes files that span the space, and are too large to be joined among themselves. */
+  private static void startCompaction(Rocks rocks, Space space) {
+    for (int file = 0; file < 4; file++) {
+      write(rocks, LIVE, 1, 1);
+      write(rocks, space, 80 * ROWS_IN_A_MIB, ROWS_IN_A_MIB / 2);
+      rocks.families().flushGently();
+    }
+  }
+
+  private static void write(Rocks rocks, Space space, int rows, int step) {
+    var random = new SplittableRandom(0);
+    var family = rocks.families().handle(space.family());
+    for (int row = 0; row < rows; row += step) {
+      byte[] key = space.stored(key(row));
+      var value = new byte[(int) MIB / ROWS_IN_A_MIB];
+      random.nextBytes(value);
+      rocks.run(db -> db.put(family, rocks.unlogged(), key, value));
+    }
+  }
+
+  private static Bytes key(int row) {
+    return Bytes.wrap(Ints.toByteArray(row));
+  }
+
+  private static long filesOnTop(Rocks rocks) {
+    return rocks.call(db ->
+        db.getColumnFamilyMetaData(rocks.families().handle(LIVE.family())).levels().getFirst().files().size());
+  }
+}
