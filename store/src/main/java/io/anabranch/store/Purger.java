@@ -42,7 +42,11 @@ final class Purger {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
   private static final long MOST_PIECE_BYTES = 256 << 20;
-  private static final int LEAST_PIECES = 16;
+  private static final int LEAST_PIECES = 4;
+
+  /** Rows that are not written again need no room, and each compaction also takes its neighbors. */
+  private static final int CLEAN_BYTES_AS_ONE = 4;
+
   private static final int RUNS_IN_THE_LEAST_PIECE = 32;
 
   /** A commit waits for at most one slice. */
@@ -132,7 +136,7 @@ final class Purger {
       if (run.holdsDroppedValues()) {
         rewrite(piece, run.keys());
       }
-      left -= run.bytes();
+      left -= run.holdsDroppedValues() ? run.bytes() : run.bytes() / CLEAN_BYTES_AS_ONE;
       end = run.keys().to();
     }
     Failpoints.reach("store.purge-written");

@@ -97,6 +97,9 @@ public final class Tuning implements AutoCloseable {
         .setMaxWriteBufferNumber(4)
         .setMaxBytesForLevelBase(256 * MIB)
         .setTargetFileSizeBase(64 * MIB)
+        // Writes all over a table make files that span it. They are cut to overlap only this much,
+        // or compacting one piece of the table would rewrite it all.
+        .setMaxCompactionBytes(256 * MIB)
         // A stalled write would stall the shard's loop, so RocksDB's brakes are the last resort.
         .setLevel0SlowdownWritesTrigger(64)
         .setLevel0StopWritesTrigger(128)
