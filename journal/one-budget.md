@@ -75,6 +75,12 @@ Separate allowances for processor and disk were not built. A slow disk shows in 
 - **Adding up the evidence of syncs and wake-ups.** Good syncs hid the stalls. With the two kept apart it was 8%, and under 3% once a usual wait of zero no longer meant an unknown one.
 - **Aiming at 1% of slow writes.** That leaves the p99 at the very edge: 1.3 to 1.4 times idle in the model. It aims at 0.8%.
 
+## A host that takes the processors
+
+[On 48 shards](full-size.md) two machines lost 30 to 48% to their hosts. Nothing was idle and writes were slow whatever the builder did, so it sat at 0.25 processors, and the merge waited 137 s for it.
+The floor of awaited work now rises by half of what is taken, which is 0.55 to 0.65 processors there. Half is a guess: the writes need the rest, and a host may take more from a machine that asks for more. It was
+tried only in the model. Taking finished files from a peer would end such a wait outright, and was not built.
+
 ## What is left
 
 Together, the target of 1.25 times is **not met**, and the budget trades much speed for what it gains. These two runs had the same builder.

@@ -54,6 +54,17 @@ since a cut needs every shard within 100 ms. There were two faults.
 - **Its delay was at the threshold.** Timers were 2 to 6 ms late and round trips took 8 to 12 ms, where its followers had 0.2 to 1 and 3 to 4.5. Later code, with fewer messages, did not try at all.
   A late wake-up now counts four times. The leader's own queue is still left out, since it would move the lead under any heavy load.
 
+## A first copy stays on its machine
+
+On 48 shards two branch leaders fell silent as their copy began, and lost an election. The winners made the copy, which tied the lead to them, so two machines copied and built for two shards each.
+
+| Option | Verdict |
+| --- | --- |
+| Start the builder's rehearsal later | Not taken. It is only a suspect, and a cold process has other reasons to pause |
+| Longer timeouts on the whole branch cluster | Not taken. Every failover there would pay |
+| **A replica that has no copy yet stands 2 s later** | Taken. It could answer nobody, and 2 s is little beside the copy |
+| **A leader of under 10 s returns work that it is not ahead with** | Taken, for a longer pause or a handover. An older leader may be nearly done with a build that counts the same |
+
 ## What is left
 
 - A move for slowness or work waits for a warm successor, which can take 90 s after a start.

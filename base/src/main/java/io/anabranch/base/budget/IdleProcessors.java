@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Tells what share of their time the processors that this process may run on have been unused, since
- * it was last asked. The JDK's own figure covers the whole machine, even under {@code taskset}.
- * Where the system does not say, they count as idle, and the budget goes by latencies alone.
+ * Tells what share of their time the processors that this process may run on have been unused,
+ * since it was last asked. The JDK's own figure covers the whole machine, even under {@code
+ * taskset}. Where the system does not say, they count as idle, and the budget goes by latencies
+ * alone.
  */
 public final class IdleProcessors implements Supplier<Unused> {
   private static final String ALLOWED = "Cpus_allowed_list:";

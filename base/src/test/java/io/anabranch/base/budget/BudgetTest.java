@@ -249,7 +249,12 @@ class BudgetTest {
 
   private Budget startBudget() {
     return Budget.start(
-        time, PROCESSORS, () -> new Unused(Math.max(0, 1 - stolenShare - (recentlyBusy + othersBusy) / PROCESSORS), stolenShare));
+        time,
+        PROCESSORS,
+        () ->
+            new Unused(
+                Math.max(0, 1 - stolenShare - (recentlyBusy + othersBusy) / PROCESSORS),
+                stolenShare));
   }
 
   /** Starts a thousand writes a second, and returns their p99 with nothing beside them. */

@@ -42,7 +42,8 @@ public final class Garbage {
   /** Deletes the ranges, and frees their disk where that is worth a compaction. Blocks. */
   public void delete() {
     rocks.run(db -> {
-      if (rocks.compacting() && ranges.stream().anyMatch(range -> size(range) > WORTH_STOPPING_BYTES)) {
+      if (rocks.compacting()
+          && ranges.stream().anyMatch(range -> size(range) > WORTH_STOPPING_BYTES)) {
         deleteFilesFromUnderCompactions(db);
       }
       List<Range> worthwhile = new ArrayList<>();

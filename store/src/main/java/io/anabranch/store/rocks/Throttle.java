@@ -27,7 +27,9 @@ public final class Throttle {
   /** Whatever the budget says, flushes must outrun the writes that fill the buffers. */
   private static final double TIMES_WRITE_RATE = 12;
 
-  /** And compactions must get the bytes of their backlog in this time, so it cannot grow for good. */
+  /**
+   * And compactions must get the bytes of their backlog in this time, so it cannot grow for good.
+   */
   private static final long SECONDS_TO_CATCH_UP = 300;
 
   private static final double STEPS_PER_SECOND = 1e9 / (double) Budget.STEP.toNanos();
@@ -40,7 +42,10 @@ public final class Throttle {
 
   private final RateLimiter limiter =
       new RateLimiter(
-          MOST_BYTES_PER_SECOND, REFILL_MICROS, RateLimiter.DEFAULT_FAIRNESS, RateLimiterMode.ALL_IO);
+          MOST_BYTES_PER_SECOND,
+          REFILL_MICROS,
+          RateLimiter.DEFAULT_FAIRNESS,
+          RateLimiterMode.ALL_IO);
   private final LongSupplier processorNanos;
   private final AtomicLong writtenInStep = new AtomicLong();
   private double writeRate;
@@ -76,7 +81,8 @@ public final class Throttle {
     boolean deferred = budget.isDeferred(Priority.HOUSEKEEPING);
     long bytes = limiter.getTotalBytesThrough() - bytesThrough;
     bytesThrough += bytes;
-    stepRewrites(budget, bytes, deferred ? 0 : databases.stream().mapToLong(Rocks::backlogBytes).sum());
+    stepRewrites(
+        budget, bytes, deferred ? 0 : databases.stream().mapToLong(Rocks::backlogBytes).sum());
     stepDeletions(budget, databases);
     return true;
   }
@@ -88,7 +94,8 @@ public final class Throttle {
     hurriedInStep = awaitedFlushes > 0;
     hurriedPerSecond = Math.max(least, budget.meter(Priority.AWAITED, Cost.FLUSH, hurried));
     double times = timesPrice(bytes);
-    long granted = budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, (long) ((bytes - hurried) * times));
+    long granted =
+        budget.meter(Priority.HOUSEKEEPING, Cost.REWRITE, (long) ((bytes - hurried) * times));
     gentlePerSecond = Math.max(least, (long) (granted / times));
     setRate();
   }

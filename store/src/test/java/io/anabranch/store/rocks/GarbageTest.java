@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
-import java.nio.file.Path;
 import io.anabranch.store.Replica;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +71,10 @@ class GarbageTest {
 
   private static long filesOnTop(Rocks rocks) {
     return rocks.call(db ->
-        db.getColumnFamilyMetaData(rocks.families().handle(LIVE.family())).levels().getFirst().files().size());
+        db.getColumnFamilyMetaData(rocks.families().handle(LIVE.family()))
+            .levels()
+            .getFirst()
+            .files()
+            .size());
   }
 }

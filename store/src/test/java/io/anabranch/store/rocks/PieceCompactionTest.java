@@ -27,7 +27,8 @@ class PieceCompactionTest {
       write(rocks, ROWS_IN_A_MIB);
 
       long before = tuning.throttle().limiter().getTotalBytesThrough();
-      assertThat(rocks.families().compact(TABLE, new KeyRange(key(0), key(ROWS_IN_A_MIB)))).isTrue();
+      assertThat(rocks.families().compact(TABLE, new KeyRange(key(0), key(ROWS_IN_A_MIB))))
+          .isTrue();
       long readAndWritten = tuning.throttle().limiter().getTotalBytesThrough() - before;
       assertThat(readAndWritten / 2).isLessThan(TABLE_MIB * MIB * 3 / 4);
     }

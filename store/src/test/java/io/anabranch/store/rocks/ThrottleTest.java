@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Unused;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -13,9 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.AfterEach;
 import java.util.concurrent.atomic.AtomicLong;
-import io.anabranch.base.budget.Cost;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -85,7 +85,8 @@ class ThrottleTest {
         nanos.addAndGet(times * Cost.REWRITE.nanos(MIB));
         timed.stepRewrites(budget, MIB, 0);
       }
-      assertThat(timed.limiter().getBytesPerSecond()).isCloseTo(32 * MIB / times, withinPercentage(1));
+      assertThat(timed.limiter().getBytesPerSecond())
+          .isCloseTo(32 * MIB / times, withinPercentage(1));
     }
     timed.close();
   }
