@@ -51,6 +51,7 @@ final class Applier<R> {
 
   private boolean busy;
   private boolean stalled;
+  private boolean workingAhead;
   private boolean resumed;
   private boolean discarded;
   private int installs;
@@ -88,7 +89,7 @@ final class Applier<R> {
   }
 
   void tick() {
-    blockedTicks = loop.blocked() ? blockedTicks + 1 : 0;
+    blockedTicks = loop.blocked() || workingAhead ? blockedTicks + 1 : 0;
   }
 
   boolean blocked() {
@@ -202,6 +203,11 @@ final class Applier<R> {
             && Iterables.all(own, Proposal::brief);
     Executor applying = brief ? loop::executeBrief : loop;
     applying.execute(() -> {
+      CompletableFuture<?> ahead = machine.workAhead(commands.getFirst());
+      if (ahead != null) {
+        strand.execute(() -> awaitWorkAhead(ahead, generation));
+        return;
+      }
       List<R> results = machine.apply(commands);
       int count = results.size();
       for (int i = 0; i < Math.min(count, own.size()); i++) {
@@ -213,6 +219,21 @@ final class Applier<R> {
         }
       });
     });
+  }
+
+  private void awaitWorkAhead(CompletableFuture<?> ahead, int generation) {
+    workingAhead = true;
+    ahead.whenCompleteAsync(
+        (_, _) -> {
+          workingAhead = false;
+          blockedTicks = 0;
+          if (generation == installs) {
+            busy = false;
+            stalled = false;
+            pump();
+          }
+        },
+        strand);
   }
 
   private void finished(int count) {

@@ -47,6 +47,14 @@ public interface StateMachine<R> {
    */
   List<R> apply(List<Command> commands);
 
+  /**
+   * May start brief work off the loop for the next command, which is committed, and return its end.
+   * The command is then offered again, first here. The replica does not count as stalled meanwhile.
+   */
+  default @Nullable CompletableFuture<?> workAhead(Command next) {
+    return null;
+  }
+
   /** This replica leads, and has applied every command that earlier leaders committed. */
   void startLeading(long term);
 

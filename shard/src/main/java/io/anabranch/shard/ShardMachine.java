@@ -49,12 +49,14 @@ final class ShardMachine implements StateMachine<Long> {
   private final Replica replica;
   private final StoreFolders folders;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
+  private final EarlyPieces earlyPieces;
   private boolean stalled;
   private boolean lacksBuild;
 
   ShardMachine(Replica replica, StoreFolders folders) {
     this.replica = replica;
     this.folders = folders;
+ this.earlyPieces = new EarlyPieces(replica);
   }
 
   void proposing(Bytes encoded, ShardCommand command) {
@@ -80,6 +82,11 @@ final class ShardMachine implements StateMachine<Long> {
   @Override
   public long appliedIndex() {
     return replica.store().appliedIndex();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> workAhead(Command next) {
+    return earlyPieces.mayTake(next) ? earlyPieces.write(next.index(), peek(next.data())) : null;
   }
 
   @Override
@@ -113,11 +120,11 @@ final class ShardMachine implements StateMachine<Long> {
     long start = replica.scheduler().nanos();
     for (Command logged : commands) {
       if (!results.isEmpty()
-          && (bytes > BYTES_PER_TASK || replica.scheduler().nanos() - start > NANOS_PER_TASK)) {
+          && (bytes > BYTES_PER_TASK || earlyPieces.mayTake(logged) || replica.scheduler().nanos() - start > NANOS_PER_TASK)) {
         break;
       }
       bytes += logged.data().length();
-      ShardCommand command = decode(logged.data());
+      ShardCommand command = earlyPieces.restOf(logged.index(), decode(logged.data()));
       if (command instanceof ShardCommand.Advance && shared != null) {
         shared.commit(lastIndex);
         shared = null;
@@ -166,6 +173,11 @@ final class ShardMachine implements StateMachine<Long> {
       Trees.failure(replica.store(), trees).ifPresent(replica::refetch);
     }
     return !stalled;
+  }
+
+  private ShardCommand peek(Bytes data) {
+    Proposal own = proposals.peek();
+    return own != null && own.encoded().equals(data) ? own.command() : Wire.decode(ShardCommand.class, data);
   }
 
   private ShardCommand decode(Bytes data) {

@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.store.tree.Draft;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * memory, however many they are, so until it commits a tree that it writes may be read only through
  * {@link #get} or a cursor that was opened before.
  */
-public interface Batch {
+public interface Batch extends RootWriter {
   /** Returns a root's row, with this batch's writes. */
   @Nullable Bytes get(TreeId root, Bytes key);
 
   /**
-   * Changes a root's row, and every tree derived from it. The before image must be the present row.
+   * Makes a draft's changes, which must be the only rows that this batch reads or writes. Returns
+   * false, and does nothing, if the draft no longer holds.
    */
-  void write(TreeId root, Bytes key, @Nullable Bytes before, @Nullable Bytes after);
+  boolean tryWrite(Draft draft);
 
   void putMeta(Bytes key, Bytes value);
 

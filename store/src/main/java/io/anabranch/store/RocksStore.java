@@ -16,9 +16,12 @@ import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.UndoLog;
+import io.anabranch.store.rocks.Writes;
+import io.anabranch.store.tree.Draft;
 import io.anabranch.store.tree.Header;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Reading;
+import io.anabranch.store.tree.Scratches;
 import io.anabranch.store.tree.Tree;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -126,8 +130,7 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void written(long bytes) {
-    rocks.throttle().written(bytes);
-    boolean full = unflushedBytes.addAndGet(bytes) > storage.writeBufferShare();
+    boolean full = countWritten(bytes) > storage.writeBufferShare();
     ChangeLog log = ledger.header().log();
     if (log.isEmpty() && log.trimmedBytes() != sweptLogBytes) {
       sweptLogBytes = log.trimmedBytes();
@@ -152,14 +155,19 @@ final class RocksStore implements Store, Ledger.Listener {
     }
   }
 
+  /** Returns how much is unflushed now. Any thread. */
+  private long countWritten(long bytes) {
+    rocks.throttle().written(bytes);
+    return unflushedBytes.addAndGet(bytes);
+  }
+
   /**
    * One batch can fill write buffers far faster than a background flush empties them, so a large
    * one waits for its own flushes.
    */
   @Override
   public void spilled(long bytes) {
-    rocks.throttle().written(bytes);
-    unflushedBytes.addAndGet(bytes);
+    countWritten(bytes);
     spilledBytes += bytes;
     if (spilledBytes > 2 * storage.writeBufferShare()) {
       spilledBytes = 0;
@@ -234,6 +242,22 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public Batch batch() {
     return ledger.begin();
+  }
+
+  @Override
+  public @Nullable Draft draft(Consumer<RootWriter> changes) {
+    return ledger.draft(changes);
+  }
+
+  @Override
+  public boolean putScratchEarly(long scratch, PackedEntries entries) {
+    Space space = Scratches.find(rocks, scratch);
+    if (space != null) {
+      var writes = new Writes(rocks);
+      writes.setAll(space, entries);
+      countWritten(writes.commit());
+    }
+    return space != null;
   }
 
   @Override

@@ -2,10 +2,13 @@ package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's data. It has no write-ahead log of its own: after a crash it opens at some earlier
@@ -24,6 +27,18 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** Starts a batch, and drops one that was not committed. */
   Batch batch();
+
+  /**
+   * Works out the writes of some changes for a later batch, or returns null if they depend on what
+   * is stored, as those of a unique index do. Any thread.
+   */
+  @Nullable Draft draft(Consumer<RootWriter> changes);
+
+  /**
+   * Sets entries of a scratch outside any batch, or returns false if the scratch does not exist. A
+   * crash keeps them if it keeps any batch that commits later. Any thread, while no batch drops it.
+   */
+  boolean putScratchEarly(long scratch, PackedEntries entries);
 
   /** Drops a batch that failed. Call it before any read, since a large one has written early. */
   void discardBatch();

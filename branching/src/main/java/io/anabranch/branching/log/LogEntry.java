@@ -42,9 +42,21 @@ public final class LogEntry {
 
   /** Returns the entry that follows a tail. */
   public static LogEntry after(LogTail tail, long epochMillis, LogEvent event) {
-    List<Bytes> body = Wire.encodeInPieces(LogEvent.class, event);
+    return after(tail, epochMillis, event instanceof LogEvent.Commit, encode(event));
+  }
+
+  public static List<Bytes> encode(LogEvent event) {
+    return Wire.encodeInPieces(LogEvent.class, event);
+  }
+
+  /** Like {@link #after}, for a commit that was {@linkplain #encode encoded} ahead. */
+  public static LogEntry commitAfter(LogTail tail, long epochMillis, List<Bytes> commit) {
+    return after(tail, epochMillis, true, commit);
+  }
+
+  private static LogEntry after(LogTail tail, long epochMillis, boolean commit, List<Bytes> body) {
     ByteBuffer frame = ByteBuffer.allocate(EVENT_AT + Bytes.totalLength(body) + Long.BYTES);
-    frame.put(FORMAT).put((byte) (event instanceof LogEvent.Commit ? 1 : 0));
+    frame.put(FORMAT).put((byte) (commit ? 1 : 0));
     frame.putLong(tail.position() + 1).putLong(tail.checksum()).putLong(epochMillis);
     body.forEach(piece -> frame.put(piece.array()));
     LogEntry entry = new LogEntry(Bytes.wrap(frame.array()));

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import io.anabranch.store.RootWriter;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -132,9 +133,7 @@ public record ProductionTables(
     return new ProductionTables(current, shadow, lastCutId, count == 0 ? null : count, later);
   }
 
-  public void write(Batch batch, List<RowChange> changes) {
-    for (RowChange change : changes) {
-      batch.write(
+  public void write(RootWriter writer, List<RowChange> changes) { for (RowChange change : changes) { writer.write(
           current.placement(change.table()).rows(), change.key(), change.before(), change.after());
     }
   }

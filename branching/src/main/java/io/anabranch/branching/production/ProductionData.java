@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.store.tree.Draft;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
@@ -114,6 +115,17 @@ final class ProductionData {
     }
   }
 
+  /** A commit with its event encoded and, if they could be, its writes worked out. Any thread. */
+  record Drafted(ProductionTables tables, List<RowChange> changes, List<Bytes> event, @Nullable Draft draft) {
+    static Drafted of(Store store, ProductionTables tables, List<RowChange> changes) {
+      return new Drafted(
+          tables,
+          changes,
+          LogEntry.encode(new LogEvent.Commit(changes)),
+          store.draft(writer -> tables.write(writer, changes)));
+    }
+  }
+
   static final MetaKey<State> STATE = MetaKey.named("production", State.class);
   static final MetaKey<LogTail> TAIL = MetaKey.named("tail", LogTail.class);
   static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
@@ -165,16 +177,31 @@ final class ProductionData {
 
   long record(Batch batch, Step step, long epochMillis) {
     LogEvent event = step.event();
-    LogEntry entry = LogEntry.after(tail, Math.max(epochMillis, tail.epochMillis()), event);
-    entry.appendTo(batch);
-    tail = entry.tail();
-    TAIL.write(batch, tail);
+    append(batch, LogEntry.after(tail, timeOf(epochMillis), event));
     if (event instanceof LogEvent.Commit(List<RowChange> changes)) {
       tables().write(batch, changes);
     } else {
       reshape(batch, step);
     }
     return tail.position();
+  }
+
+  void record(Batch batch, Drafted commit, long epochMillis) {
+    append(batch, LogEntry.commitAfter(tail, timeOf(epochMillis), commit.event()));
+    Draft draft = commit.draft();
+    if (draft == null || !commit.tables().equals(tables()) || !batch.tryWrite(draft)) {
+      tables().write(batch, commit.changes());
+    }
+  }
+
+  private long timeOf(long epochMillis) {
+    return Math.max(epochMillis, tail.epochMillis());
+  }
+
+  private void append(Batch batch, LogEntry entry) {
+    entry.appendTo(batch);
+    tail = entry.tail();
+    TAIL.write(batch, tail);
   }
 
   private void reshape(Batch batch, Step step) {

@@ -1,5 +1,8 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.store.Store;
+import io.anabranch.shard.role.ReadyCommit;
+import java.util.function.Function;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEvent;
@@ -89,6 +92,16 @@ public final class ProductionRole implements ShardRole {
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     return data().record(batch, new LogEvent.Commit(changes), epochMillis);
+  }
+
+  @Override
+  public Function<List<RowChange>, ReadyCommit> commitPreparer(DatabaseId id) {
+    ProductionTables tables = data().tables();
+    Store store = host.store();
+    return changes -> {
+      var commit = ProductionData.Drafted.of(store, tables, changes);
+      return (batch, epochMillis) -> data().record(batch, commit, epochMillis);
+    };
   }
 
   @Override

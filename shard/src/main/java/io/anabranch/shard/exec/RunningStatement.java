@@ -58,6 +58,7 @@ final class RunningStatement implements ShardTransaction.Running {
   private int locksBeforeItem;
   private int failingRow = -1;
   private boolean inserts;
+  private boolean declined;
   private boolean misfits;
 
   RunningStatement(
@@ -96,12 +97,15 @@ final class RunningStatement implements ShardTransaction.Running {
 
   @Override
   public void abandon() {
-    closeScan();
+    release();
   }
 
-  private void closeScan() {
+  private void release() {
     if (scan != null) {
       scan.close();
+    }
+    if (load != null) {
+      load.close();
     }
   }
 
@@ -231,7 +235,7 @@ final class RunningStatement implements ShardTransaction.Running {
     next = from;
     List<Bytes> rest = items.subList(from, items.size());
     CompletableFuture<Void> moving = transaction.staging().moving();
-    if (load != null && load.suits(rest)) {
+    if (load != null && !declined && load.suits(rest)) {
       after(load.stageSome(rest), this::loaded);
     } else if (moving != null && !rest.isEmpty()) {
       after(moving, _ -> take(items, next));
@@ -243,9 +247,7 @@ final class RunningStatement implements ShardTransaction.Running {
 
   private void loaded(int rows) {
     Objects.requireNonNull(work).inserted(rows);
-    if (rows == 0) {
-      load = null;
-    }
+    declined = rows == 0;
     take(items, next + rows);
   }
 
@@ -408,7 +410,7 @@ final class RunningStatement implements ShardTransaction.Running {
   private void finish(Reply result) {
     transaction.statementFinished();
     cancelLockTimer();
-    closeScan();
+    release();
     if (work != null) {
       work.close();
     }

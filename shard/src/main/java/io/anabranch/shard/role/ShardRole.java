@@ -10,6 +10,7 @@ import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,16 @@ public interface ShardRole extends AutoCloseable {
 
   /** Applies a commit and returns its position. Each key appears once. */
   long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis);
+
+  /** Returns a commit of which nothing is done ahead. Any thread. */
+  default ReadyCommit commitLater(DatabaseId id, List<RowChange> changes) {
+    return (batch, epochMillis) -> commit(batch, id, changes, epochMillis);
+  }
+
+  /** Returns what any thread can use to do ahead as much of a commit as needs no loop. */
+  default Function<List<RowChange>, ReadyCommit> commitPreparer(DatabaseId id) {
+    return changes -> commitLater(id, changes);
+  }
 
   /**
    * Starts a commit that is too large for one batch, and returns its position. Its changes follow

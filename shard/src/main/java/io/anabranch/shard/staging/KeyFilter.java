@@ -18,14 +18,17 @@ public final class KeyFilter implements AutoCloseable {
   private static final int MOST_WORDS = 1 << 22;
 
   private static final int MOST_TABLES = 16;
-  private static final int GROWTH = 4;
+  private static final int GROWTH = 16;
 
-  /** A full table then errs once in about 200 times. */
-  private static final int KEYS_PER_WORD = 4;
+  /** A full table then errs once in about 400 times. */
+  private static final int KEYS_PER_WORD = 3;
+
+  /** A smaller table takes one key a word, which costs little and makes it hardly ever err. */
+  private static final int DENSE_WORDS = 1 << 18;
 
   private final MemoryAccount memory = new MemoryAccount();
   private final List<long[]> tables = new ArrayList<>(List.of(new long[FIRST_WORDS]));
-  private int room = FIRST_WORDS * KEYS_PER_WORD;
+  private int room = roomIn(FIRST_WORDS);
 
   public void add(Section section, Bytes key) {
     long hash = hash(section, key);
@@ -57,11 +60,19 @@ public final class KeyFilter implements AutoCloseable {
   }
 
   private void grow() {
-    int words = Math.min(MOST_WORDS, tables.getLast().length * GROWTH);
-    if (tables.size() < MOST_TABLES && memory.addIfSpare((long) words * Long.BYTES)) {
+    int last = tables.getLast().length;
+    int words = tables.size() < MOST_TABLES ? Math.min(MOST_WORDS, last * GROWTH) : 0;
+    while (words >= last && !memory.addIfSpare((long) words * Long.BYTES)) {
+      words /= 2;
+    }
+    if (words >= last) {
       tables.add(new long[words]);
     }
-    room = tables.getLast().length * KEYS_PER_WORD;
+    room = roomIn(tables.getLast().length);
+  }
+
+  private static int roomIn(int words) {
+    return words < DENSE_WORDS ? words : words * KEYS_PER_WORD;
   }
 
   private static long hash(Section section, Bytes key) {

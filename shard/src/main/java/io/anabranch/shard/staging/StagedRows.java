@@ -16,8 +16,8 @@ public final class StagedRows {
   /** One row of a pass over all tables, with the versions that count, oldest first. */
   public record History(TableId table, Bytes key, List<RowVersion> versions) {}
 
-  /** Some rows, and the stored key from which to go on, or null after the last. */
-  public record Slice(List<History> rows, @Nullable Bytes next) {}
+  /** Some rows, the bytes read, and the stored key from which to go on, or null after the last. */
+  public record Slice(List<History> rows, long bytes, @Nullable Bytes next) {}
 
   private final StagedWrites staged;
   private final @Nullable ScratchReader scratch;
@@ -108,7 +108,7 @@ public final class StagedRows {
   public Slice slice(Bytes from, int mostRows, long mostBytes, boolean withEarlier) {
     var rows = new ArrayList<History>();
     if (scratch == null) {
-      return new Slice(rows, null);
+      return new Slice(rows, 0, null);
     }
     KeyRange all = Section.allRows();
     long bytes = 0;
@@ -117,7 +117,7 @@ public final class StagedRows {
       for (int seen = 0; cursor.next(); seen++) {
         Bytes storedKey = cursor.key();
         if (seen == mostRows || bytes >= mostBytes) {
-          return new Slice(rows, storedKey);
+          return new Slice(rows, bytes, storedKey);
         }
         Bytes stored = cursor.value();
         bytes += storedKey.length() + stored.length();
@@ -130,7 +130,7 @@ public final class StagedRows {
         }
       }
     }
-    return new Slice(rows, null);
+    return new Slice(rows, bytes, null);
   }
 
   private List<RowVersion> upTo(TableId table, Bytes key, RowVersion latest) {

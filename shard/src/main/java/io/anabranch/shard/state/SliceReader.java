@@ -1,93 +1,157 @@
 package io.anabranch.shard.state;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.role.ReadyCommit;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the slices of drains. A scratch never changes once it is committed, so another thread reads
- * the next slice while the loop applies this one.
+ * Reads the slices of drains. A scratch never changes once it is committed, so other threads read
+ * the next slices and make them ready while the loop applies this one.
  */
 final class SliceReader {
-  private static final int MOST_READ_AHEAD = 4;
+  private static final int MOST_DRAINS_AHEAD = 2;
+
+  /** A slice that is ready takes a megabyte or two, and at worst about ten. */
+  private static final int SLICES_AHEAD = Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 4);
 
   /** Some of a commit's changes, and the stored key from which to go on, or null after the last. */
-  record Slice(List<RowChange> changes, @Nullable Bytes next) {}
+  record Slice(Bytes from, ReadyCommit commit, @Nullable Bytes next) {}
 
-  private record Bounds(Bytes from, int mostRows, long mostBytes) {}
+  /** A slice's changes. One that ends in a very large row is not followed by others on the heap. */
+  private record Read(Bytes from, List<RowChange> changes, @Nullable Bytes next, boolean bulky) {}
 
-  private record Ahead(Bounds bounds, FutureTask<Slice> reading) {}
-
+  private final ShardRole role;
   private final Executor background;
-  private final Cache<Long, Ahead> byScratch =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_READ_AHEAD).build();
+  private final Predicate<TransactionId> draining;
+  private final Map<Long, Pass> byScratch = new HashMap<>();
 
-  SliceReader(Executor background) {
+  SliceReader(ShardRole role, Executor background, Predicate<TransactionId> draining) {
+    this.draining = draining;
+    this.role = role;
     this.background = background;
   }
 
   Slice read(Store store, StagedWrites staged, Bytes from, ShardCommand.Drain command) {
-    var bounds = new Bounds(from, command.mostRows(), command.mostBytes());
-    Slice ready = takeReadAhead(staged.scratch(), bounds);
-    Slice slice = ready != null ? ready : read(store, staged, bounds);
-    if (slice.next() != null) {
-      readAhead(store, staged, new Bounds(slice.next(), bounds.mostRows(), bounds.mostBytes()));
+    Pass pass = byScratch.remove(staged.scratch());
+    Slice slice = pass == null ? null : pass.take(from, command);
+    if (pass == null || slice == null) {
+      pass = new Pass(staged, command);
+      slice = pass.start(store, from);
+    }
+    if (slice.next() != null && hasRoom()) {
+      pass.readAhead(store);
+      byScratch.put(staged.scratch(), pass);
     }
     return slice;
   }
 
-  private void readAhead(Store store, StagedWrites staged, Bounds bounds) {
-    Snapshot snapshot = store.snapshot();
-    var reading =
-        new FutureTask<>(() -> {
-          try (snapshot) {
-            return read(snapshot, staged, bounds);
-          }
-        });
-    byScratch.put(staged.scratch(), new Ahead(bounds, reading));
-    background.execute(reading);
+  private boolean hasRoom() {
+    byScratch.values().removeIf(pass -> !draining.test(pass.size.transaction()));
+    return byScratch.size() < MOST_DRAINS_AHEAD;
   }
 
-  private @Nullable Slice takeReadAhead(long scratch, Bounds bounds) {
-    Ahead ahead = byScratch.asMap().remove(scratch);
-    if (ahead == null || !ahead.bounds().equals(bounds)) {
-      return null;
-    }
-    // This does nothing if another thread has begun, so the loop never waits for one to come free.
-    ahead.reading().run();
-    try {
-      return Uninterruptibles.getUninterruptibly(ahead.reading());
-    } catch (ExecutionException _) {
-      // Its store may have been replaced since. A fault of the present one shows in the next read.
-      return null;
-    }
-  }
+  /** Slices of one size, one after another. */
+  private final class Pass {
+    private final StagedWrites staged;
+    private final ShardCommand.Drain size;
+    private final Deque<FutureTask<Optional<Slice>>> ahead = new ArrayDeque<>();
+    private FutureTask<Optional<Read>> last = new FutureTask<>(Optional::empty);
 
-  private static Slice read(StoreReader store, StagedWrites staged, Bounds bounds) {
-    StagedRows.Slice slice =
-        new StagedRows(staged, store)
-            .slice(bounds.from(), bounds.mostRows(), bounds.mostBytes(), false);
-    var changes = new ArrayList<RowChange>(slice.rows().size());
-    for (StagedRows.History row : slice.rows()) {
-      RowVersion last = row.versions().getLast();
-      if (last.before() != null || last.after() != null) {
-        changes.add(new RowChange(row.table(), row.key(), last.before(), last.after()));
+    Pass(StagedWrites staged, ShardCommand.Drain size) {
+      this.staged = staged;
+      this.size = size;
+    }
+
+    Slice start(Store store, Bytes from) {
+      Read first = read(store, from);
+      last = new FutureTask<>(() -> Optional.of(first));
+      return slice(first, changes -> role.commitLater(staged.database(), changes));
+    }
+
+    @Nullable Slice take(Bytes from, ShardCommand.Drain command) {
+      return command.mostRows() != size.mostRows() || command.mostBytes() != size.mostBytes()
+          ? null
+          : finish(ahead.remove()).filter(slice -> slice.from().equals(from)).orElse(null);
+    }
+
+    void readAhead(Store store) {
+      Function<List<RowChange>, ReadyCommit> preparer = role.commitPreparer(staged.database());
+      while (ahead.size() < SLICES_AHEAD) {
+        FutureTask<Optional<Read>> reading = readAfter(last, store.snapshot());
+        last = reading;
+        ahead.add(new FutureTask<>(() -> finish(reading).map(read -> slice(read, preparer))));
+        background.execute(ahead.getLast());
       }
     }
-    return new Slice(changes, slice.next());
+
+    private FutureTask<Optional<Read>> readAfter(
+        FutureTask<Optional<Read>> before, Snapshot snapshot) {
+      return new FutureTask<>(() -> {
+        try (snapshot) {
+          return finish(before)
+              .filter(read -> !read.bulky())
+              .map(Read::next)
+              .map(next -> read(snapshot, next));
+        }
+      });
+    }
+
+    private Slice slice(Read read, Function<List<RowChange>, ReadyCommit> preparer) {
+      ReadyCommit commit;
+      if (read.changes().isEmpty()) {
+        commit = (_, _) -> {};
+      } else if (read.bulky()) {
+        commit = role.commitLater(staged.database(), read.changes());
+      } else {
+        commit = preparer.apply(read.changes());
+      }
+      return new Slice(read.from(), commit, read.next());
+    }
+
+    private Read read(StoreReader store, Bytes from) {
+      StagedRows.Slice slice =
+          new StagedRows(staged, store).slice(from, size.mostRows(), size.mostBytes(), false);
+      var changes = new ArrayList<RowChange>(slice.rows().size());
+      for (StagedRows.History row : slice.rows()) {
+        RowVersion version = row.versions().getLast();
+        if (version.before() != null || version.after() != null) {
+          changes.add(new RowChange(row.table(), row.key(), version.before(), version.after()));
+        }
+      }
+      return new Read(from, changes, slice.next(), slice.bytes() > 2 * size.mostBytes());
+    }
+  }
+
+  /** Runs a task here unless it has begun elsewhere, so nobody waits for a thread to come free. */
+  private static <T> Optional<T> finish(FutureTask<Optional<T>> task) {
+    task.run();
+    try {
+      return Uninterruptibles.getUninterruptibly(task);
+    } catch (ExecutionException _) {
+      // Its store may have been replaced since. A fault of the present one shows on the loop.
+      return Optional.empty();
+    }
   }
 }

@@ -20,7 +20,7 @@ final class StagedApplier {
   private final SliceReader slices;
 
   StagedApplier(ShardState state, ShardRole role, Executor background) {
-    this.slices = new SliceReader(background);
+    this.slices = new SliceReader(role, background, id -> state.staged().get(id) != null);
     this.state = state;
     this.role = role;
   }
@@ -66,9 +66,7 @@ final class StagedApplier {
       return;
     }
     SliceReader.Slice slice = slices.read(store, staged, from, command);
-    if (!slice.changes().isEmpty()) {
-      role.commit(batch, staged.database(), slice.changes(), command.epochMillis());
-    }
+    slice.commit().apply(batch, command.epochMillis());
     Bytes next = slice.next();
     if (next == null) {
       drop(batch, id, staged);

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  */
 final class BulkLane {
   /** With two, one is applied while the other is replicated. */
-  private static final int AT_ONCE = 2;
+  static final int AT_ONCE = 2;
 
   /** With no other request for so long, nobody is likely to wait behind a larger slice. */
   private static final long QUIET_NANOS = Duration.ofSeconds(2).toNanos();
@@ -22,9 +22,13 @@ final class BulkLane {
   /** That saves three Raft rounds in four, for which the loop would stand idle. */
   private static final int TIMES_LARGER_IF_QUIET = 4;
 
+  private static final long SLOW_TURN_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long LONGEST_REST_NANOS = Duration.ofMillis(250).toNanos();
+
   private final Term term;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private int running;
+  private boolean resting;
   private long lastSmallRequestNanos;
 
   BulkLane(Term term) {
@@ -39,9 +43,13 @@ final class BulkLane {
   /** Returns the size of the next piece or slice, in the units of {@link StagingLimits}. */
   int sliceCost() {
     StagingLimits limits = term.shard().stagingLimits();
-    return term.nanos() - lastSmallRequestNanos < QUIET_NANOS
+    return isShared()
         ? limits.sliceCost()
         : Math.min(limits.commitCost(), TIMES_LARGER_IF_QUIET * limits.sliceCost());
+  }
+
+  private boolean isShared() {
+    return term.nanos() - lastSmallRequestNanos < QUIET_NANOS;
   }
 
   /** Starts the work in a task of its own, once its turn has come. */
@@ -49,15 +57,29 @@ final class BulkLane {
     var turn = new CompletableFuture<Void>();
     waiting.add(() -> turn.complete(null));
     advance();
-    return turn.thenCompose(_ -> work.get())
-        .whenComplete((_, _) -> {
-          running--;
-          advance();
-        });
+    return turn.thenCompose(_ -> {
+      long start = term.nanos();
+      return turn.thenCompose(_ -> work.get()).whenComplete((_, _) -> ended(term.nanos() - start));
+    });
+  }
+
+  /** A slow turn shows that small writes are slow too, and they then get as long to themselves. */
+  private void ended(long nanos) {
+    running--;
+    if (nanos > SLOW_TURN_NANOS && isShared() && !resting) {
+      resting = true;
+      term.schedule(
+          Duration.ofNanos(Math.min(nanos, LONGEST_REST_NANOS)),
+          () -> {
+            resting = false;
+            advance();
+          });
+    }
+    advance();
   }
 
   private void advance() {
-    while (running < AT_ONCE && !waiting.isEmpty()) {
+    while (!resting && running < AT_ONCE && !waiting.isEmpty()) {
       running++;
       term.later(waiting.remove());
     }

@@ -44,13 +44,18 @@ public final class Drains {
     }
     var done = new CompletableFuture<Void>();
     draining.put(id, done);
-    drain(
-        id,
+    Runnable finish =
         () -> {
-          drained.run();
-          ended(id);
-          done.complete(null);
-        });
+          if (!done.isDone()) {
+            drained.run();
+            ended(id);
+            done.complete(null);
+          }
+        };
+    // A slice is whatever comes next, so one can be logged while another is applied.
+    for (int turn = 0; turn < BulkLane.AT_ONCE; turn++) {
+      drain(id, finish);
+    }
   }
 
   public boolean includes(TransactionId id) {

@@ -1,9 +1,9 @@
 package io.anabranch.shard.txn;
 
-import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.staging.NewRows;
 import io.anabranch.shard.staging.RowVersion;
@@ -16,14 +16,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages one plain insert of a large transaction a whole piece at a time. A piece is made off the
  * loop, which only checks that its keys are unused, while the piece before is still being logged.
  * It never waits for a lock or blames a row: it declines, and the statement goes on row by row.
  */
-public final class Load {
+public final class Load implements AutoCloseable {
   private static final int KEYS_BETWEEN_LOOKS_AT_THE_CLOCK = 16;
   private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -32,6 +32,10 @@ public final class Load {
 
   private static final CompletableFuture<Integer> DECLINED = CompletableFuture.completedFuture(0);
 
+  private static final int HEAP_PER_UNIT = 2 * StagingLimits.BYTES_PER_UNIT;
+
+  private record Making(int count, CompletableFuture<Optional<NewRows>> piece) {}
+
   private final Term term;
   private final Transactions transactions;
   private final ShardTransaction transaction;
@@ -39,8 +43,10 @@ public final class Load {
   private final BooleanSupplier stopped;
   private final int step;
 
-  /** The loop's own rules are for one thread. */
-  private final Supplier<TableRules> rules;
+  private final MemoryAccount spare = new MemoryAccount();
+
+  /** The piece after the one that is being staged, if there was heap to make it early. */
+  private @Nullable Making early;
 
   private boolean begun;
 
@@ -57,8 +63,6 @@ public final class Load {
     this.table = table;
     this.stopped = stopped;
     this.step = transaction.step();
-    Table definition = table.rules().table();
-    this.rules = Suppliers.memoize(() -> new TableRules(definition));
   }
 
   /** Returns whether a transaction is unsettled only by the pieces of a load, which may go on. */
@@ -75,7 +79,10 @@ public final class Load {
     return begun || countWithin(rows, least) < rows.size();
   }
 
-  /** Proposes the first of the rows as one piece. Returns how many, which is 0 if it declines. */
+  /**
+   * Proposes the first of the rows as one piece. Returns how many, which is 0 if it declines. The
+   * next call must bring the rest of them.
+   */
   public CompletableFuture<Integer> stageSome(List<Bytes> rows) {
     if (stopped.getAsBoolean()) {
       return DECLINED;
@@ -85,15 +92,36 @@ public final class Load {
     if (rest != null) {
       return rest.thenCompose(_ -> stageSome(rows));
     }
-    List<Bytes> some = rows.subList(0, countWithin(rows, transactions.stager().sliceCost()));
     int number = Objects.requireNonNull(transaction.staging().writes()).pieces();
-    var origin = new RowVersion.Origin(step, number);
-    return term.onLoop(
-            term.shard()
-                .scheduler()
-                .offload(() -> Optional.ofNullable(NewRows.of(origin, some, rules.get()))))
+    Making next = early == null ? make(rows, number) : early;
+    List<Bytes> later = rows.subList(next.count(), rows.size());
+    early = later.isEmpty() || !hasSpareHeap() ? null : make(later, number + 1);
+    return term.onLoop(next.piece())
         .thenCompose(
             made -> made.isEmpty() || stopped.getAsBoolean() ? DECLINED : claim(made.get()));
+  }
+
+  @Override
+  public void close() {
+    spare.close();
+  }
+
+  private boolean hasSpareHeap() {
+    return spare.used() > 0
+        || spare.addIfSpare((long) transactions.stager().sliceCost() * HEAP_PER_UNIT);
+  }
+
+  /** Each piece has rules of its own, since they are for one thread. */
+  private Making make(List<Bytes> rows, int number) {
+    List<Bytes> some = rows.subList(0, countWithin(rows, transactions.stager().sliceCost()));
+    var origin = new RowVersion.Origin(step, number);
+    Table definition = table.rules().table();
+    return new Making(
+        some.size(),
+        term.shard()
+            .scheduler()
+            .offload(
+                () -> Optional.ofNullable(NewRows.of(origin, some, new TableRules(definition)))));
   }
 
   /** Returns how many rows it takes to reach a cost, or else the number of all. */

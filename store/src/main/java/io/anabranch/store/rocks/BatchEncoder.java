@@ -18,8 +18,16 @@ final class BatchEncoder {
   private static final byte PUT_IN_FAMILY = 5;
   private static final int MAX_FRAMING_BYTES = 1 + 3 * 5 + Space.PREFIX_BYTES;
 
-  private ByteBuffer out = ByteBuffer.allocate(1024).position(HEADER_BYTES);
+  static final int USUAL_FRAMING_BYTES = 5 + Space.PREFIX_BYTES;
+  private static final int MOST_FIRST_BYTES = 4 << 20;
+
+  private ByteBuffer out;
   private int count;
+
+  BatchEncoder(long expectedBytes) {
+    int room = HEADER_BYTES + MAX_FRAMING_BYTES + (int) Math.min(expectedBytes, MOST_FIRST_BYTES);
+    out = ByteBuffer.allocate(room).position(HEADER_BYTES);
+  }
 
   /** Adds a put, or a delete for null. */
   void add(int familyId, long slot, Bytes key, @Nullable Bytes value) {
@@ -33,7 +41,7 @@ final class BatchEncoder {
   }
 
   void addAll(int familyId, long slot, PackedEntries entries) {
-    reserve(entries.packed().length() + entries.packed().length() / 8);
+
     entries.forEach((array, keyFrom, keyLength, valueFrom, valueLength) -> {
       reserve(MAX_FRAMING_BYTES + keyLength + valueLength);
       start(PUT_IN_FAMILY, familyId, slot, keyLength);
@@ -41,6 +49,17 @@ final class BatchEncoder {
       putVarint(valueLength);
       out.put(array, valueFrom, valueLength);
     });
+  }
+
+  void addAll(Writes.Encoded encoded) {
+    reserve(encoded.records().length());
+    out.put(encoded.records().array());
+    count += encoded.count();
+  }
+
+  Writes.Encoded toEncoded() {
+    return new Writes.Encoded(
+        Bytes.wrap(Arrays.copyOfRange(out.array(), HEADER_BYTES, out.position())), count);
   }
 
   private void start(byte kind, int familyId, long slot, int keyLength) {

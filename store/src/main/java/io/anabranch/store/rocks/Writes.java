@@ -45,6 +45,16 @@ public final class Writes {
     }
   }
 
+  /** Writes as RocksDB takes them. */
+  public record Encoded(Bytes records, int count) {}
+
+  /** Says that writes cannot be worked out {@link #ahead}. */
+  public static final class NotAhead extends RuntimeException {
+    public NotAhead() {
+      super(null, null, false, false);
+    }
+  }
+
   private record Packed(Space space, PackedEntries entries) {}
 
   private final Rocks rocks;
@@ -54,15 +64,52 @@ public final class Writes {
   private final Floors floors = new Floors();
   private final List<Write> large = new ArrayList<>();
   private final List<Packed> packed = new ArrayList<>();
+  private final boolean ahead;
+  private @Nullable Encoded first;
   private long treeBytes;
+  private long expectedBytes;
 
   public Writes(Rocks rocks) {
+    this(rocks, false);
+  }
+
+  private Writes(Rocks rocks, boolean ahead) {
     this.rocks = rocks;
+    this.ahead = ahead;
+  }
+
+  /** Returns writes that are only to be {@linkplain #encode encoded}, and refuse every read. */
+  public static Writes ahead(Rocks rocks) {
+    return new Writes(rocks, true);
+  }
+
+  /** Returns the writes so far for {@link #addFirst}, unless any value is very large. */
+  public Encoded encode() {
+    Encoded encoded = rocks.call(_ -> encoder().toEncoded());
+    if (!large.isEmpty()) {
+      throw new NotAhead();
+    }
+    return encoded;
+  }
+
+  /** Adds writes that take effect before all others, and that no read sees until the commit. */
+  public void addFirst(Encoded encoded) {
+    first = encoded;
+    expectedBytes += encoded.records().length();
+    forgetSearches();
+  }
+
+  private void requireReadable() {
+    if (ahead) {
+      throw new NotAhead();
+    }
   }
 
   /** Sets a key's value, or deletes it for null. */
   public void set(Space space, Bytes key, @Nullable Bytes value) {
     pending.computeIfAbsent(space, _ -> new PendingWrites()).add(key, value);
+    int valueBytes = value == null || value.length() >= LARGE_VALUE_BYTES ? 0 : value.length();
+    expectedBytes += BatchEncoder.USUAL_FRAMING_BYTES + key.length() + valueBytes;
     if (value != null) {
       floors.added(space, key);
     }
@@ -84,6 +131,7 @@ public final class Writes {
   /** Sets keys of a space that is written in no other way, and not read before the commit. */
   public void setAll(Space space, PackedEntries entries) {
     packed.add(new Packed(space, entries));
+    expectedBytes += entries.packed().length() * 9L / 8;
   }
 
   /** Returns about how much heap the writes to trees and before-images take. */
@@ -107,6 +155,7 @@ public final class Writes {
   }
 
   public @Nullable Bytes get(Space space, Bytes key) {
+    requireReadable();
     for (Write write : large) {
       if (write.space().equals(space) && write.key().equals(key)) {
         return write.joined();
@@ -124,6 +173,7 @@ public final class Writes {
    * may start with another, and nobody else may add keys to it.
    */
   public @Nullable Entry first(Space space, Bytes prefix) {
+    requireReadable();
     Bytes floor = floors.of(space, prefix);
     Bytes end = KeyCodec.startingWith(prefix).to();
     Entry first = first(space, new KeyRange(floor, end));
@@ -176,7 +226,7 @@ public final class Writes {
   /** Applies the writes, and returns about how much write buffer they took. */
   public long commit() {
     return rocks.call(db -> {
-      try (WriteBatch batch = encoded()) {
+      try (WriteBatch batch = encoder().finish()) {
         for (Write write : large) {
           addOffHeap(batch, write);
         }
@@ -201,9 +251,12 @@ public final class Writes {
     }
   }
 
-  /** Returns a batch of all but the large values, which it adds to their list. */
-  private WriteBatch encoded() {
-    var encoder = new BatchEncoder();
+  /** Encodes all but the large values, which it adds to their list. */
+  private BatchEncoder encoder() {
+    var encoder = new BatchEncoder(expectedBytes);
+    if (first != null) {
+      encoder.addAll(first);
+    }
     for (Packed some : packed) {
       encoder.addAll(
           rocks.families().handle(some.space().family()).getID(),
@@ -220,7 +273,7 @@ public final class Writes {
         }
       });
     });
-    return encoder.finish();
+    return encoder;
   }
 
   /** Drops the writes that were not committed. */
@@ -231,6 +284,8 @@ public final class Writes {
     pending.clear();
     large.clear();
     packed.clear();
+    first = null;
+    expectedBytes = 0;
     treeBytes = 0;
   }
 

@@ -2,6 +2,7 @@ package io.anabranch.store.tree;
 
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
@@ -26,8 +27,8 @@ final class IndexFollower implements Follower {
 
   @Override
   public void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
-    EntryEncoder.Entry old = Attempt.of(before, row -> encoder.encode(key, row)).result();
-    Attempt<EntryEncoder.Entry> attempt = Attempt.of(after, row -> encoder.encode(key, row));
+    EntryEncoder.Entry old = attempt(key, before).result();
+    Attempt<EntryEncoder.Entry> attempt = attempt(key, after);
     EntryEncoder.Entry next = attempt.result();
     if (old != null && old.equals(next)) {
       return;
@@ -47,6 +48,15 @@ final class IndexFollower implements Follower {
         writer.replace(spaces.misfits(), rival.compareTo(key) < 0 ? key : rival, Reason.DUPLICATE);
       }
       writer.change(spaces.entries(), next.bytes(), null, value);
+    }
+  }
+
+  /** This runs for every row, so it makes no lambda for {@link Attempt#of}. */
+  private Attempt<EntryEncoder.Entry> attempt(Bytes key, @Nullable Bytes row) {
+    try {
+      return new Attempt<>(row == null ? null : encoder.encode(key, row), null);
+    } catch (SqlException e) {
+      return new Attempt<>(null, Reason.of(e));
     }
   }
 

@@ -7,7 +7,7 @@ import io.anabranch.model.row.SlotCodec;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.PackedEntries;
-import io.anabranch.store.TreeDef;
+import io.anabranch.store.RootWriter;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Rocks;
@@ -47,7 +47,8 @@ public final class Ledger {
   }
 
   private final Rocks rocks;
-  private final Writer writer;
+  private final StepWriter writer;
+  private final long stepBytes;
   private final Staging staging;
   private final Listener listener;
   private final Set<TreeId> heldBack = new HashSet<>();
@@ -70,7 +71,8 @@ public final class Ledger {
     }
     followers = new Followers(shape);
     shape.builds().forEach(build -> changedBuilds.add(build.id()));
-    writer = new Writer(rocks, stepBytes, listener::spilled);
+    this.stepBytes = stepBytes;
+    writer = new StepWriter(rocks, stepBytes, listener::spilled);
   }
 
   public Header header() {
@@ -102,6 +104,14 @@ public final class Ledger {
     writer.begin(shape, header.nextSlot());
     open = new Step();
     return open;
+  }
+
+  /** Any thread. */
+  public @Nullable Draft draft(Consumer<RootWriter> changes) {
+    // No family of a shape that is read within a view is dropped before the view closes.
+    try (View _ = rocks.view()) {
+      return Draft.of(rocks, shape, stepBytes, changes);
+    }
   }
 
   /** Drops the step that was not committed, if there is one. */
@@ -253,6 +263,8 @@ public final class Ledger {
     private @Nullable Consumer<ShapeEditor> edit;
 
     private boolean droppedScratch;
+    private boolean touchedRows;
+    private boolean drafted;
 
     private Step() {}
 
@@ -269,13 +281,24 @@ public final class Ledger {
       writer.changeRow(spacesOf(root), key, before, after, followers.of(root));
     }
 
+    @Override
+    public boolean tryWrite(Draft draft) {
+      requireOpen();
+      if (edit != null || touchedRows) {
+        throw new IllegalStateException("a draft needs a batch of its own");
+      }
+      drafted = draft.addTo(writer, shape);
+      touchedRows = drafted;
+      return drafted;
+    }
+
     private Spaces spacesOf(TreeId root) {
       requireOpen();
-      Tree tree = shape.tree(root);
-      if (tree == null || !(tree.definition() instanceof TreeDef.Root)) {
-        throw new IllegalArgumentException(root + " is not a root");
+      if (drafted) {
+        throw new IllegalStateException("a draft needs a batch of its own");
       }
-      return Objects.requireNonNull(tree.spaces());
+      touchedRows = true;
+      return shape.root(root);
     }
 
     @Override

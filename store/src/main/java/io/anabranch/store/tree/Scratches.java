@@ -3,9 +3,11 @@ package io.anabranch.store.tree;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
 import java.util.Collection;
+import org.jspecify.annotations.Nullable;
 
 /** The records that say which space holds each scratch. */
 public final class Scratches {
@@ -14,6 +16,11 @@ public final class Scratches {
   /** Returns the spaces of all scratches. */
   public static Collection<Space> spaces(View view) {
     return Shape.readAll(view, Space.SCRATCHES, Long::valueOf, Space.class).values();
+  }
+
+  public static @Nullable Space find(Rocks rocks, long id) {
+    Bytes record = rocks.get(Space.SCRATCHES, key(id));
+    return record == null ? null : decode(record);
   }
 
   static Bytes key(long id) {
@@ -25,7 +32,7 @@ public final class Scratches {
   }
 
   /** Returns a scratch's space, which is new if the scratch is. */
-  static Space open(Writer writer, long id) {
+  static Space open(StepWriter writer, long id) {
     Bytes record = writer.get(Space.SCRATCHES, key(id));
     if (record != null) {
       return decode(record);

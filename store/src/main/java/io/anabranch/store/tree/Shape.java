@@ -3,6 +3,7 @@ package io.anabranch.store.tree;
 import io.anabranch.base.Wire;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
+import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Scan;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
@@ -47,6 +49,14 @@ public final class Shape {
     unpurged = draft.unpurged();
     uses = draft.uses();
     outline = draft.outline();
+  }
+
+  Spaces root(TreeId id) {
+    Tree tree = tree(id);
+    if (tree == null || !(tree.definition() instanceof TreeDef.Root)) {
+      throw new IllegalArgumentException(id + " is not a root");
+    }
+    return Objects.requireNonNull(tree.spaces());
   }
 
   /** Returns the spaces that need the earlier value of a key that is written in this one. */

@@ -39,7 +39,7 @@ final class ShapeEditor {
   /** About what a scan that writes nothing costs. */
   private static final double SHARE_OF_A_SCAN = 0.1;
 
-  private final Writer writer;
+  private final StepWriter writer;
   private final ToDoubleFunction<Build> shareDone;
   private final Shape old;
   private final ShapeDraft draft;
@@ -49,7 +49,7 @@ final class ShapeEditor {
   /** The trees whose builds may be able to start after this edit. */
   private final Set<TreeId> candidates = new LinkedHashSet<>();
 
-  ShapeEditor(Writer writer, Shape old, ToDoubleFunction<Build> shareDone) {
+  ShapeEditor(StepWriter writer, Shape old, ToDoubleFunction<Build> shareDone) {
     this.shareDone = shareDone;
     this.writer = writer;
     this.old = old;

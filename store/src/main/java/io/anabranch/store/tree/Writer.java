@@ -1,61 +1,39 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.Failpoints;
 import io.anabranch.model.row.SlotCodec;
-import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
-import io.anabranch.store.rocks.UndoLog;
 import io.anabranch.store.rocks.Writes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes to spaces within one batch, keeping their tallies and before-images. For the loop. */
-public final class Writer {
+/** Writes to spaces within one batch, keeping their tallies and before-images. For one thread. */
+abstract class Writer {
   private final Writes writes;
-  private final UndoLog undo;
   private final long heapBytes;
-  private final LongConsumer onSpill;
-  private final Map<Space, Tally> committedTallies = new HashMap<>();
   private final Map<Space, Tally> changedTallies = new HashMap<>();
   private Shape shape = Shape.EMPTY;
-  private long nextSlot;
-
   private long handledBytes;
 
-  /**
-   * Makes a writer whose batches spill once they take so much heap. It reports how much write
-   * buffer each spill took.
-   */
-  Writer(Rocks rocks, long heapBytes, LongConsumer onSpill) {
-    writes = new Writes(rocks);
-    undo = new UndoLog(rocks);
+  Writer(Writes writes, long heapBytes) {
+    this.writes = writes;
     this.heapBytes = heapBytes;
-    this.onSpill = onSpill;
   }
 
-  void begin(Shape shape, long nextSlot) {
-    this.shape = shape;
-    this.nextSlot = nextSlot;
-    discard();
+  /** Returns a space's tally before the batch. */
+  abstract Tally committedTally(Space space);
+
+  /** Makes room, once the writes to trees take all the heap that they may. */
+  abstract void spill();
+
+  void useShape(Shape present) {
+    shape = present;
   }
 
-  /** Drops the batch, with all that it has spilled. */
-  void discard() {
-    writes.clear();
-    changedTallies.clear();
-    if (undo.isOpen()) {
-      writes.forgetSearches();
-      undo.rollBack();
-    }
-  }
-
-  boolean hasSpilled() {
-    return undo.isOpen();
+  Map<Space, Tally> changedTallies() {
+    return changedTallies;
   }
 
   /** Returns the size of all the entries that were ever given to {@link #change}. */
@@ -63,20 +41,8 @@ public final class Writer {
     return handledBytes;
   }
 
-  public Writes writes() {
+  Writes writes() {
     return writes;
-  }
-
-  long nextSlot() {
-    return nextSlot;
-  }
-
-  Space newTreeSpace() {
-    return new Space(Space.SHARED_FAMILY, nextSlot++);
-  }
-
-  Space newRecordSpace() {
-    return new Space(Space.RECORDS_FAMILY, nextSlot++);
   }
 
   @Nullable Bytes get(Space space, Bytes key) {
@@ -121,23 +87,14 @@ public final class Writer {
     }
     writes.set(space, key, after);
     count(space, key, before, after);
-    spillIfFull();
+    if (writes.treeBytes() >= heapBytes) {
+      spill();
+    }
     return true;
   }
 
   static int length(@Nullable Bytes value) {
     return value == null ? 0 : value.length();
-  }
-
-  private void spillIfFull() {
-    if (writes.treeBytes() < heapBytes) {
-      return;
-    }
-    if (!undo.isOpen()) {
-      undo.open(newRecordSpace());
-    }
-    onSpill.accept(undo.spill(writes));
-    Failpoints.reach("store.spilled");
   }
 
   /**
@@ -158,25 +115,10 @@ public final class Writer {
 
   Tally tally(Space space) {
     Tally changed = changedTallies.get(space);
-    return changed != null
-        ? changed
-        : committedTallies.computeIfAbsent(
-            space, _ -> Tally.decode(writes.get(Space.TALLIES, Tally.key(space))));
+    return changed != null ? changed : committedTally(space);
   }
 
   void setTally(Space space, Tally tally) {
     changedTallies.put(space, tally);
-  }
-
-  /** Applies the batch, and returns about how much write buffer it took. */
-  long commit() {
-    changedTallies.forEach((space, tally) -> tally.write(writes, space));
-    long bytes = undo.commit(writes);
-    committedTallies.putAll(changedTallies);
-    return bytes;
-  }
-
-  void forget(Set<Space> released) {
-    committedTallies.keySet().removeAll(released);
   }
 }

@@ -1,0 +1,92 @@
+package io.anabranch.store.tree;
+
+import io.anabranch.base.Failpoints;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.UndoLog;
+import io.anabranch.store.rocks.Writes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongConsumer;
+
+/** The writer of the ledger's steps, each of which it commits whole or drops. For the loop. */
+final class StepWriter extends Writer {
+  private final UndoLog undo;
+  private final LongConsumer onSpill;
+  private final Map<Space, Tally> committedTallies = new HashMap<>();
+  private long nextSlot;
+
+  /**
+   * Makes a writer whose batches spill once they take so much heap. It reports how much write
+   * buffer each spill took.
+   */
+  StepWriter(Rocks rocks, long heapBytes, LongConsumer onSpill) {
+    super(new Writes(rocks), heapBytes);
+    undo = new UndoLog(rocks);
+    this.onSpill = onSpill;
+  }
+
+  void begin(Shape shape, long nextSlot) {
+    this.nextSlot = nextSlot;
+    useShape(shape);
+    discard();
+  }
+
+  /** Drops the batch, with all that it has spilled. */
+  void discard() {
+    writes().clear();
+    changedTallies().clear();
+    if (undo.isOpen()) {
+      writes().forgetSearches();
+      undo.rollBack();
+    }
+  }
+
+  boolean hasSpilled() {
+    return undo.isOpen();
+  }
+
+  long nextSlot() {
+    return nextSlot;
+  }
+
+  Space newTreeSpace() {
+    return new Space(Space.SHARED_FAMILY, nextSlot++);
+  }
+
+  Space newRecordSpace() {
+    return new Space(Space.RECORDS_FAMILY, nextSlot++);
+  }
+
+  @Override
+  void spill() {
+    if (!undo.isOpen()) {
+      undo.open(newRecordSpace());
+    }
+    onSpill.accept(undo.spill(writes()));
+    Failpoints.reach("store.spilled");
+  }
+
+  @Override
+  Tally committedTally(Space space) {
+    Tally known = committedTallies.get(space);
+    if (known == null) {
+      known = Tally.decode(writes().get(Space.TALLIES, Tally.key(space)));
+      committedTallies.put(space, known);
+    }
+    return known;
+  }
+
+  /** Applies the batch, and returns about how much write buffer it took. */
+  long commit() {
+    changedTallies().forEach((space, tally) -> tally.write(writes(), space));
+    long bytes = undo.commit(writes());
+    committedTallies.putAll(changedTallies());
+    return bytes;
+  }
+
+  void forget(Set<Space> released) {
+    committedTallies.keySet().removeAll(released);
+  }
+}
