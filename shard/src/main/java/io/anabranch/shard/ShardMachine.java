@@ -56,7 +56,7 @@ final class ShardMachine implements StateMachine<Long> {
   ShardMachine(Replica replica, StoreFolders folders) {
     this.replica = replica;
     this.folders = folders;
- this.earlyPieces = new EarlyPieces(replica);
+    this.earlyPieces = new EarlyPieces(replica);
   }
 
   void proposing(Bytes encoded, ShardCommand command) {
@@ -120,7 +120,9 @@ final class ShardMachine implements StateMachine<Long> {
     long start = replica.scheduler().nanos();
     for (Command logged : commands) {
       if (!results.isEmpty()
-          && (bytes > BYTES_PER_TASK || earlyPieces.mayTake(logged) || replica.scheduler().nanos() - start > NANOS_PER_TASK)) {
+          && (bytes > BYTES_PER_TASK
+              || earlyPieces.mayTake(logged)
+              || replica.scheduler().nanos() - start > NANOS_PER_TASK)) {
         break;
       }
       bytes += logged.data().length();
@@ -177,7 +179,9 @@ final class ShardMachine implements StateMachine<Long> {
 
   private ShardCommand peek(Bytes data) {
     Proposal own = proposals.peek();
-    return own != null && own.encoded().equals(data) ? own.command() : Wire.decode(ShardCommand.class, data);
+    return own != null && own.encoded().equals(data)
+        ? own.command()
+        : Wire.decode(ShardCommand.class, data);
   }
 
   private ShardCommand decode(Bytes data) {

@@ -19,6 +19,20 @@ class ScratchTest {
   }
 
   @Test
+  void entriesThatAreSetEarlyAreDurableWithTheNextBatch() {
+    try (var replica = new Replica(folder.resolve("store"))) {
+      assertThat(replica.store.putScratchEarly(1, entry("early"))).isFalse();
+      replica.apply(batch -> batch.putScratch(1, entry("one")));
+      assertThat(replica.store.putScratchEarly(1, entry("early"))).isTrue();
+      replica.apply(batch -> batch.putScratch(1, PackedEntries.NONE));
+      replica.truncate();
+      replica.crash();
+      Bytes kept = replica.ask(store -> store.scratch(1).get(KEY));
+      assertThat(kept).isEqualTo(Bytes.utf8("early"));
+    }
+  }
+
+  @Test
   void aScratchOutlivesASweepAndACrashAndADroppedOneStaysInItsSnapshots() {
     try (var replica = new Replica(folder.resolve("store"))) {
       replica.apply(batch -> batch.putScratch(1, entry("one")));

@@ -1,6 +1,5 @@
 package io.anabranch.branching.placement;
 
-import io.anabranch.store.RootWriter;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -8,7 +7,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.store.Batch;
+import io.anabranch.store.RootWriter;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,7 +132,9 @@ public record ProductionTables(
     return new ProductionTables(current, shadow, lastCutId, count == 0 ? null : count, later);
   }
 
-  public void write(RootWriter writer, List<RowChange> changes) { for (RowChange change : changes) { writer.write(
+  public void write(RootWriter writer, List<RowChange> changes) {
+    for (RowChange change : changes) {
+      writer.write(
           current.placement(change.table()).rows(), change.key(), change.before(), change.after());
     }
   }

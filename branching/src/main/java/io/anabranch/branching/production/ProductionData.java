@@ -1,6 +1,5 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.store.tree.Draft;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
@@ -18,6 +17,7 @@ import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
+import io.anabranch.store.tree.Draft;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -116,7 +116,8 @@ final class ProductionData {
   }
 
   /** A commit with its event encoded and, if they could be, its writes worked out. Any thread. */
-  record Drafted(ProductionTables tables, List<RowChange> changes, List<Bytes> event, @Nullable Draft draft) {
+  record Drafted(
+      ProductionTables tables, List<RowChange> changes, List<Bytes> event, @Nullable Draft draft) {
     static Drafted of(Store store, ProductionTables tables, List<RowChange> changes) {
       return new Drafted(
           tables,

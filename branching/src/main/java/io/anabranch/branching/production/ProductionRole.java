@@ -1,8 +1,5 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.store.Store;
-import io.anabranch.shard.role.ReadyCommit;
-import java.util.function.Function;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.log.LogEvent;
@@ -16,14 +13,17 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of production: its tables, and the change log that its mirror reads. */

@@ -18,6 +18,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -148,7 +149,7 @@ final class SliceReader {
   private static <T> Optional<T> finish(FutureTask<Optional<T>> task) {
     task.run();
     try {
-      return Uninterruptibles.getUninterruptibly(task);
+      return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(task));
     } catch (ExecutionException _) {
       // Its store may have been replaced since. A fault of the present one shows on the loop.
       return Optional.empty();
