@@ -180,6 +180,12 @@ public final class Families {
 
   private synchronized boolean dropNow(RocksDB db, long family) throws RocksDBException {
     ColumnFamilyHandle handle = handle(family);
+    List<Path> files =
+        db.getColumnFamilyMetaData(handle).levels().stream()
+            .flatMap(level -> level.files().stream())
+            .map(file -> Path.of(file.path(), file.fileName()))
+            .toList();
+    rocks.trash().expect(files);
     db.dropColumnFamily(handle);
     handles.remove(family);
     handle.close();

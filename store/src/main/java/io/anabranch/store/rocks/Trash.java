@@ -2,7 +2,14 @@ package io.anabranch.store.rocks;
 
 import io.anabranch.base.Folders;
 import io.anabranch.base.budget.Budget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.Env;
 import org.rocksdb.RocksDBException;
@@ -24,9 +31,18 @@ final class Trash {
    */
   private static final long LEAST_BYTES_PER_SECOND = 1 << 20;
 
+  /**
+   * A file with a second link cannot be cut short, so RocksDB deletes it in one step and sleeps off
+   * all of it, although nothing was freed. At this rate that takes about a second.
+   */
+  private static final long LEAST_WHILE_LINKED = 64 << 20;
+
+  private static final String SUFFIX = ".trash";
+
   private final Path folder;
   private final SstFileManager manager;
   private final AtomicLong surveys = new AtomicLong();
+  private final Set<Path> linked = ConcurrentHashMap.newKeySet();
   private long bytes;
   private long bytesPerSecond = MOST_BYTES_PER_SECOND;
   private boolean crowdsDisk;
@@ -46,13 +62,32 @@ final class Trash {
   /** Looks how much there is, which RocksDB does not tell. Blocks. */
   private long listedBytes() {
     return Folders.list(folder).stream()
-        .filter(file -> file.toString().endsWith(".trash"))
+        .filter(file -> file.toString().endsWith(SUFFIX))
         .mapToLong(file -> file.toFile().length())
         .sum();
   }
 
+  /** Hears of files that are about to become unused. The database must be open. Blocks. */
+  void expect(List<Path> files) {
+    files.stream().filter(Trash::hasOtherLinks).forEach(linked::add);
+    synchronized (this) {
+      allow(bytesPerSecond);
+    }
+  }
+
+  private static boolean hasOtherLinks(Path file) {
+    try {
+      return !Files.getAttribute(file, "unix:nlink").equals(1);
+    } catch (NoSuchFileException _) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Blocks. */
   void survey() {
+    linked.removeIf(file -> !hasOtherLinks(file) && !hasOtherLinks(Path.of(file + SUFFIX)));
     surveys.incrementAndGet();
     long found = listedBytes();
     long free = Folders.freeBytes(folder);
@@ -90,10 +125,9 @@ final class Trash {
 
   /** The database must be open. */
   synchronized void allow(long granted) {
+    long least = linked.isEmpty() ? LEAST_BYTES_PER_SECOND : LEAST_WHILE_LINKED;
     bytesPerSecond =
-        crowdsDisk
-            ? MOST_BYTES_PER_SECOND
-            : Math.clamp(granted, LEAST_BYTES_PER_SECOND, MOST_BYTES_PER_SECOND);
+        crowdsDisk ? MOST_BYTES_PER_SECOND : Math.clamp(granted, least, MOST_BYTES_PER_SECOND);
     manager.setDeleteRateBytesPerSecond(bytesPerSecond);
   }
 }

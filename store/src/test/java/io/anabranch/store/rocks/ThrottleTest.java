@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.primitives.Ints;
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Cost;
@@ -133,6 +134,26 @@ class ThrottleTest {
       throttle.step(budget, all);
       assertThat(one.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(128 * MIB);
       assertThat(other.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(128 * MIB);
+    }
+  }
+
+  @Test
+  void aFileThatIsLinkedElsewhereHoldsUpNoDeletionForLong() throws IOException {
+    try (Rocks rocks = open("one")) {
+      long family = rocks.families().create();
+      rocks.run(db ->
+          db.put(rocks.families().handle(family), rocks.unlogged(), new byte[1], new byte[1]));
+      rocks.families().flush();
+      rocks.checkpoint(folder.resolve("lent"));
+      rocks.trash().allow(0);
+
+      rocks.families().drop(family);
+      assertThat(rocks.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(64 * MIB);
+
+      DurableFiles.delete(folder.resolve("lent"));
+      rocks.survey();
+      rocks.trash().allow(0);
+      assertThat(rocks.trash().manager().getDeleteRateBytesPerSecond()).isEqualTo(MIB);
     }
   }
 
