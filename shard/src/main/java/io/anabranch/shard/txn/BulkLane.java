@@ -9,11 +9,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Lets large transactions log their pieces and slices in turn. A small write then finds at most two
- * of those ahead of it, however many large transactions there are.
+ * Lets large transactions log their pieces and slices in turn. A small write then finds one of
+ * those ahead of it, or two after a quiet spell, however many large transactions there are.
  */
 final class BulkLane {
-  /** With two, one is applied while the other is replicated. */
+  /** While the shard is quiet, one is applied while the other is replicated. */
   static final int AT_ONCE = 2;
 
   /** With no other request for so long, nobody is likely to wait behind a larger slice. */
@@ -79,7 +79,7 @@ final class BulkLane {
   }
 
   private void advance() {
-    while (!resting && running < AT_ONCE && !waiting.isEmpty()) {
+    while (!resting && running < (isShared() ? 1 : AT_ONCE) && !waiting.isEmpty()) {
       running++;
       term.later(waiting.remove());
     }

@@ -2,6 +2,7 @@ package io.anabranch.shard.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -23,10 +24,12 @@ import io.anabranch.shard.txn.TableAccess;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Storage;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +49,7 @@ class LoadTest {
   private Term term;
   private Transactions transactions;
   private final AtomicBoolean stopped = new AtomicBoolean();
+  private final AtomicLong nanos = new AtomicLong();
   private int made;
 
   @BeforeEach
@@ -54,9 +58,18 @@ class LoadTest {
     var router =
         new Router(
             network.join(here, NodeKind.PRODUCTION_SHARD), scheduler, List.of(List.of(here)));
-    shard = FakeShard.of(loop, scheduler, storage.open(folder.resolve("store"), loop), router);
+    Scheduler stillClock =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, arguments) ->
+                method.getName().equals("nanos")
+                    ? nanos.get()
+                    : method.invoke(scheduler, arguments));
+    shard = FakeShard.of(loop, stillClock, storage.open(folder.resolve("store"), loop), router);
     term = new Term(1, shard);
     transactions = get(() -> new Transactions(term));
+    // The shard has been quiet for long.
+    nanos.set(Duration.ofMinutes(1).toNanos());
   }
 
   @AfterEach
@@ -132,6 +145,20 @@ class LoadTest {
     moving.join();
     assertThat(get(shard.raft()::pending)).isEmpty();
     assertThat(get(() -> loader.staging().writes().pieces())).isEqualTo(3);
+  }
+
+  @Test
+  void besideSmallRequestsAPieceWaitsForTheOneBefore() {
+    ShardTransaction loader = large();
+    run(transactions.stager()::noteSmallRequest);
+    load(loader, "a").join();
+    CompletableFuture<Integer> second = load(loader, "b");
+    while (get(() -> !isHeld("b"))) {
+      Thread.onSpinWait();
+    }
+    assertThat(get(shard.raft()::pending)).hasSize(1);
+    run(shard.raft()::applyAll);
+    assertThat(second.join()).isEqualTo(1);
   }
 
   private boolean isHeld(String key) {
