@@ -44,6 +44,8 @@ class KeptTreesTest {
         "ALTER TABLE t ALTER n DROP NOT NULL, DROP CONSTRAINT t_n_check; DROP INDEX by_memo",
         "ALTER TABLE t ALTER n TYPE bigint, ADD tax bigint GENERATED ALWAYS AS (n / 5) STORED; DROP INDEX by_memo; CREATE INDEX ON t (id, tax)",
         "ALTER TABLE t ALTER n TYPE bigint USING n * 100",
+        "ALTER TABLE t ALTER n TYPE bigint USING n * 100, ALTER memo TYPE text",
+        "ALTER TABLE t ALTER n TYPE bigint, ALTER memo TYPE text USING upper(memo)",
         "ALTER TABLE t ALTER n TYPE numeric",
         "ALTER TABLE t ADD twice int USING n * 2, DROP memo",
         "DROP TABLE t");

@@ -1,5 +1,6 @@
 package io.anabranch.branching.placement;
 
+import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -66,10 +67,13 @@ final class KeptIndexes {
             .allMatch(i -> hasSameBytes(present.parts().get(i), wanted.parts().get(i)));
   }
 
-  /** A widened column keeps its bytes in a key, but an expression over it might not. */
+  /**
+   * A column that is widened or narrowed again keeps its bytes in a key, but an expression over it
+   * might not.
+   */
   private boolean hasSameBytes(Index.Part present, Index.Part wanted) {
     Expr value = Exprs.substitute(wanted.value(), values);
-    Optional<ColumnId> column = Exprs.storedColumn(value);
+    Optional<ColumnId> column = InPlace.sameBytes(value);
     return present.descending() == wanted.descending()
         && present.nullsFirst() == wanted.nullsFirst()
         && (value.equals(present.value())

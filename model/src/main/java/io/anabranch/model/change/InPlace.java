@@ -89,7 +89,7 @@ public record InPlace(Table before, Table after, RowMapping rows) {
   }
 
   /** Returns the column whose bytes a value has, wherever it does not fail. */
-  private static Optional<ColumnId> sameBytes(Expr value) {
+  public static Optional<ColumnId> sameBytes(Expr value) {
     return value instanceof Expr.ExactCast(Type type, Expr operand, _)
             && onlyLimits(operand.type(), type)
         ? Exprs.storedColumn(operand)
