@@ -17,8 +17,8 @@ import java.util.Set;
 final class SharedMachine {
   private static final int GROUP = 0;
 
-  /** The production writes of one step of a budget, and how many of them were slow. */
-  record Writes(int all, int slow) implements Message {}
+  /** What a {@link Budget.WriteListener} has heard of one step. */
+  record Writes(int all, int slow, boolean besideAwaited) implements Message {}
 
   private SharedMachine() {}
 
@@ -30,7 +30,7 @@ final class SharedMachine {
               GROUP,
               Writes.class,
               Set.of(NodeKind.PRODUCTION_SHARD),
-              (_, writes) -> budget.neighborWrote(writes.all(), writes.slow()));
+              (_, writes) -> budget.neighborWrote(writes.all(), writes.slow(), writes.besideAwaited()));
       return;
     }
     List<NodeId> neighbors =
@@ -38,8 +38,8 @@ final class SharedMachine {
             .filter(other -> nameOf(other.host()).equals(nameOf(node.config().host())))
             .map(other -> new NodeId(other.id()))
             .toList();
-    budget.onWrites((all, slow) ->
-        neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(all, slow))));
+    budget.onWrites((all, slow, besideAwaited) ->
+        neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(all, slow, besideAwaited))));
   }
 
   /** Returns the same name for every address of one machine, as far as the addresses tell. */

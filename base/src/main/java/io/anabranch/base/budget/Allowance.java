@@ -34,6 +34,12 @@ final class Allowance {
   /** While nothing is slow here, it goes at least this part of the way. */
   private static final double BLAMELESS_GAIN = 0.1;
 
+  /** While so many processors are idle, a thread that wakes finds one free. */
+  private static final double PLENTY_IDLE = 2;
+
+  /** In a step, awaited work that has done no harm gets this part of the processors beyond them. */
+  private static final double CLIMB = 0.15;
+
   /** It rises only while work takes this much of it, or the next work would start with a flood. */
   private static final double TAKEN = 0.7;
 
@@ -68,6 +74,7 @@ final class Allowance {
    * @param stolenShare of those, what the host of a virtual machine took
    * @param used the processors that its background work used
    * @param awaited whether any of that work is awaited
+   * @param neighborAwaited whether a neighbor that tells of its writes has awaited work
    */
   record Step(
       Tail.Count writes,
@@ -77,7 +84,8 @@ final class Allowance {
       double idleShare,
       double stolenShare,
       double used,
-      boolean awaited) {}
+      boolean awaited,
+      boolean neighborAwaited) {}
 
   private final double first;
   private final double leastAwaited;
@@ -86,6 +94,9 @@ final class Allowance {
   private double processors;
   private double processorBlame;
   private double diskBlame;
+
+  /** The slow writes beside awaited work that good ones have not yet made up for. */
+  private double harm;
 
   Allowance(int machineProcessors) {
     most = machineProcessors;
@@ -97,7 +108,9 @@ final class Allowance {
   void step(Step seen) {
     processorBlame = processorBlame * BLAME_KEPT + seen.wakeUps().excess();
     diskBlame = diskBlame * BLAME_KEPT + seen.syncs().excess();
-    double change = seen.used() > 0 ? change(seen) : 0;
+    Tail.Count writes = blamedHere(seen.writes()).plus(seen.neighborWrites());
+    harm = seen.awaited() ? Math.max(0, harm + writes.excess()) : harm * BLAME_KEPT;
+    double change = seen.used() > 0 ? change(seen, writes) : 0;
     if (change < 0 || seen.used() >= TAKEN * processors) {
       processors *= Math.exp(change);
     } else {
@@ -113,15 +126,23 @@ final class Allowance {
     return Math.min(first, most * (idleShare - AWAITED_RESERVE) / 2);
   }
 
-  private double change(Step seen) {
+  private double change(Step seen, Tail.Count writes) {
     double room = seen.idleShare() - (seen.awaited() ? AWAITED_RESERVE : OTHER_RESERVE);
-    Tail.Count writes = blamedHere(seen.writes()).plus(seen.neighborWrites());
+    if (room < 0 && !seen.awaited() && seen.neighborAwaited()) {
+      return -LARGEST_CUT;
+    }
     double weight = Math.min(1, (double) MOST_WRITES_WEIGHED / Math.max(1, writes.all()));
     double change = DRIFT * first / processors - GAIN * weight * writes.excess();
     if (!blamed() && writes.slow() == 0) {
       change = Math.max(change, BLAMELESS_GAIN * room);
     }
-    return Math.max(-LARGEST_CUT, Math.min(change, RESERVE_GAIN * room));
+    change = Math.min(change, RESERVE_GAIN * room);
+    double plenty = Math.min(room * most, seen.idleShare() * most - PLENTY_IDLE);
+    if (seen.awaited() && harm == 0 && plenty > 0) {
+      // By the evidence of writes alone it would take seconds, which is all that some builds last.
+      change = Math.max(change, Math.log1p(CLIMB * plenty / processors));
+    }
+    return Math.max(-LARGEST_CUT, change);
   }
 
   /**

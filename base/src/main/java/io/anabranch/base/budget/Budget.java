@@ -4,6 +4,7 @@ import io.anabranch.base.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -52,9 +53,12 @@ public final class Budget {
   /** A timer costs more than so short a wait would save. The time is still owed. */
   private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Hears of the writes of each step that had any, and how many this machine made slow. */
+  /**
+   * Hears of the writes of each step that had any, how many this machine made slow, and whether
+   * awaited work ran beside them.
+   */
   public interface WriteListener {
-    void wrote(int all, int slow);
+    void wrote(int all, int slow, boolean besideAwaited);
   }
 
   private final Scheduler scheduler;
@@ -66,7 +70,8 @@ public final class Budget {
   private final Tail syncs = new Tail();
   private final Tail wakeUps = new Tail();
   private final AtomicReference<Tail.Count> neighborWrites = new AtomicReference<>(Tail.Count.NONE);
-  private volatile WriteListener listener = (_, _) -> {};
+  private final AtomicBoolean neighborAwaited = new AtomicBoolean();
+  private volatile WriteListener listener = (_, _, _) -> {};
   private volatile long writtenAt;
   private volatile Tail.Beside beside = Tail.Beside.NOTHING;
   private volatile double granted;
@@ -152,7 +157,10 @@ public final class Budget {
   }
 
   /** Hears what another node on this machine has told its {@link WriteListener}. */
-  public void neighborWrote(int all, int slow) {
+  public void neighborWrote(int all, int slow, boolean besideAwaited) {
+    if (besideAwaited) {
+      neighborAwaited.set(true);
+    }
     writtenAt = scheduler.nanos();
     neighborWrites.accumulateAndGet(new Tail.Count(all, slow), Tail.Count::plus);
   }
@@ -236,9 +244,10 @@ public final class Budget {
             idleShare,
             stolenShare,
             guarding ? used : 0,
-            shares.isUsed(Priority.AWAITED)));
+            shares.isUsed(Priority.AWAITED),
+            neighborAwaited.getAndSet(false)));
     if (written.all() > 0) {
-      listener.wrote(written.all(), allowance.blamedHere(written).slow());
+      listener.wrote(written.all(), allowance.blamedHere(written).slow(), shares.isUsed(Priority.AWAITED));
     }
     double total = guarding ? allowance.processors() : processors;
     shares.divide(total, !guarding);

@@ -106,6 +106,30 @@ class BudgetTest {
   }
 
   @Test
+  void aBuildOfSecondsGetsIdleProcessorsWithinOne() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var work = new Work(budget, AWAITED, 8);
+    run(1);
+    assertThat(work.processorsOver(1)).isBetween(5.5, 7.0);
+  }
+
+  @Test
+  void otherWorkDoesNotKeepWhatAwaitedWorkEarnedFromANeighbor() {
+    Budget neighbor = startBudget();
+    budget.onWrites(neighbor::neighborWrote);
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var alter = new Work(neighbor, AWAITED, 8);
+    run(10);
+    alter.stopped = true;
+    new Work(neighbor, HOUSEKEEPING, 8);
+    var merge = new Work(budget, AWAITED, 8);
+    run(1);
+    assertThat(merge.processorsOver(1)).isGreaterThan(4.5);
+  }
+
+  @Test
   void workThatNobodyAwaitsLeavesMoreOfItIdle() {
     chanceOfWaiting = _ -> 0;
     usualP99();
