@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Whether bulk work on files goes through the operating system's page cache. Work that is large
@@ -14,6 +15,13 @@ import org.slf4j.LoggerFactory;
  */
 public enum Caching {
   CACHED,
+
+  /**
+   * Syncing each cached piece of a growing file takes a commit of the file system's journal, for
+   * which a log's sync then waits. Reading the file back brings it into the cache.
+   */
+  DIRECT_WRITES,
+
   DIRECT;
 
   private static final Logger LOG = LoggerFactory.getLogger(Caching.class);
@@ -24,15 +32,13 @@ public enum Caching {
    * way past the cache, such as ZFS, and tmpfs before Linux 6.6. Only a read can tell. Blocks.
    */
   public static Caching of(long bytes, Path sample) {
-    if (bytes <= MOST_CACHED_BYTES) {
-      return CACHED;
-    }
+    boolean large = bytes > MOST_CACHED_BYTES;
     try (var file = DirectFile.open(sample, StandardOpenOption.READ)) {
       file.read(ByteBuffer.allocate(1), 0);
-      return DIRECT;
+      return large ? DIRECT : DIRECT_WRITES;
     } catch (IOException | UnsupportedOperationException e) {
-      LOG.warn(
-          "A large build goes through the page cache, since {} cannot be read past it: {}",
+      LOG.atLevel(large ? Level.WARN : Level.DEBUG).log(
+          "A build goes through the page cache, since {} cannot be read past it: {}",
           sample,
           e.toString());
       return CACHED;

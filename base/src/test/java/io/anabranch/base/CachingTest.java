@@ -19,16 +19,17 @@ class CachingTest {
   @TempDir Path folder;
 
   @Test
-  void onlyLargeWorkGoesPastTheCache() throws IOException {
+  void allWorkWritesPastTheCacheAndOnlyLargeWorkReadsPastIt() throws IOException {
     Path sample = Files.writeString(folder.resolve("sample"), "a");
     assertThat(Caching.of(LARGE, sample)).isEqualTo(Caching.DIRECT);
-    assertThat(Caching.of(1 << 20, sample)).isEqualTo(Caching.CACHED);
+    assertThat(Caching.of(1 << 20, sample)).isEqualTo(Caching.DIRECT_WRITES);
   }
 
   @Test
   @EnabledOnOs(OS.LINUX)
   void aFileSystemWithNoWayPastItsCacheStillBuilds() {
     assertThat(Caching.of(LARGE, Path.of("/proc/version"))).isEqualTo(Caching.CACHED);
+    assertThat(Caching.of(1 << 20, Path.of("/proc/version"))).isEqualTo(Caching.CACHED);
   }
 
   @Test

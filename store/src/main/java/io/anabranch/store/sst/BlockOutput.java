@@ -38,7 +38,7 @@ final class BlockOutput implements AutoCloseable {
                 StandardOpenOption.TRUNCATE_EXISTING,
                 StandardOpenOption.WRITE));
     direct =
-        caching == Caching.DIRECT
+        caching != Caching.CACHED
             ? Failures.call(() -> DirectFile.open(file, StandardOpenOption.WRITE))
             : null;
     compressor = Format.LZ4.fastResetCompressor(ACCELERATION);
