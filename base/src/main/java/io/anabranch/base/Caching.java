@@ -37,10 +37,11 @@ public enum Caching {
       file.read(ByteBuffer.allocate(1), 0);
       return large ? DIRECT : DIRECT_WRITES;
     } catch (IOException | UnsupportedOperationException e) {
-      LOG.atLevel(large ? Level.WARN : Level.DEBUG).log(
-          "A build goes through the page cache, since {} cannot be read past it: {}",
-          sample,
-          e.toString());
+      LOG.atLevel(large ? Level.WARN : Level.DEBUG)
+          .log(
+              "A build goes through the page cache, since {} cannot be read past it: {}",
+              sample,
+              e.toString());
       return CACHED;
     }
   }

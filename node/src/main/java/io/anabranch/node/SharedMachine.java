@@ -30,7 +30,8 @@ final class SharedMachine {
               GROUP,
               Writes.class,
               Set.of(NodeKind.PRODUCTION_SHARD),
-              (_, writes) -> budget.neighborWrote(writes.all(), writes.slow(), writes.besideAwaited()));
+              (_, writes) ->
+                  budget.neighborWrote(writes.all(), writes.slow(), writes.besideAwaited()));
       return;
     }
     List<NodeId> neighbors =
@@ -39,7 +40,8 @@ final class SharedMachine {
             .map(other -> new NodeId(other.id()))
             .toList();
     budget.onWrites((all, slow, besideAwaited) ->
-        neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(all, slow, besideAwaited))));
+        neighbors.forEach(
+            id -> node.transport().send(id, GROUP, new Writes(all, slow, besideAwaited))));
   }
 
   /** Returns the same name for every address of one machine, as far as the addresses tell. */

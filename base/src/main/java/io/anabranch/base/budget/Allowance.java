@@ -37,8 +37,14 @@ final class Allowance {
   /** While so many processors are idle, a thread that wakes finds one free. */
   private static final double PLENTY_IDLE = 2;
 
-  /** In a step, awaited work that has done no harm gets this part of the processors beyond them. */
+  /** In a step, awaited work that does little harm gets this part of the processors beyond them. */
   private static final double CLIMB = 0.15;
+
+  /**
+   * A build's flush and its first commits delay some writes whatever its pace. So it goes on
+   * climbing until the slow ones are this share of one step's writes too many.
+   */
+  private static final double HARM_OF_A_START = 0.15;
 
   /** It rises only while work takes this much of it, or the next work would start with a flood. */
   private static final double TAKEN = 0.7;
@@ -95,7 +101,7 @@ final class Allowance {
   private double processorBlame;
   private double diskBlame;
 
-  /** The slow writes beside awaited work that good ones have not yet made up for. */
+  /** The slow writes beside awaited work, in steps' worth, that good ones have not made up for. */
   private double harm;
 
   Allowance(int machineProcessors) {
@@ -109,7 +115,8 @@ final class Allowance {
     processorBlame = processorBlame * BLAME_KEPT + seen.wakeUps().excess();
     diskBlame = diskBlame * BLAME_KEPT + seen.syncs().excess();
     Tail.Count writes = blamedHere(seen.writes()).plus(seen.neighborWrites());
-    harm = seen.awaited() ? Math.max(0, harm + writes.excess()) : harm * BLAME_KEPT;
+    double excessShare = writes.excess() / Math.max(1, writes.all());
+    harm = seen.awaited() ? Math.max(0, harm + excessShare) : harm * BLAME_KEPT;
     double change = seen.used() > 0 ? change(seen, writes) : 0;
     if (change < 0 || seen.used() >= TAKEN * processors) {
       processors *= Math.exp(change);
@@ -138,7 +145,7 @@ final class Allowance {
     }
     change = Math.min(change, RESERVE_GAIN * room);
     double plenty = Math.min(room * most, seen.idleShare() * most - PLENTY_IDLE);
-    if (seen.awaited() && harm == 0 && plenty > 0) {
+    if (seen.awaited() && harm < HARM_OF_A_START && plenty > 0) {
       // By the evidence of writes alone it would take seconds, which is all that some builds last.
       change = Math.max(change, Math.log1p(CLIMB * plenty / processors));
     }

@@ -247,7 +247,8 @@ public final class Budget {
             shares.isUsed(Priority.AWAITED),
             neighborAwaited.getAndSet(false)));
     if (written.all() > 0) {
-      listener.wrote(written.all(), allowance.blamedHere(written).slow(), shares.isUsed(Priority.AWAITED));
+      listener.wrote(
+          written.all(), allowance.blamedHere(written).slow(), shares.isUsed(Priority.AWAITED));
     }
     double total = guarding ? allowance.processors() : processors;
     shares.divide(total, !guarding);

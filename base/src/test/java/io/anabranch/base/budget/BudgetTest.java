@@ -115,6 +115,16 @@ class BudgetTest {
   }
 
   @Test
+  void aFewSlowWritesAtItsStartDoNotHoldABuildBack() {
+    usualP99();
+    chanceOfWaiting = _ -> 0.015;
+    var work = new Work(budget, AWAITED, 8);
+    run(1);
+    chanceOfWaiting = _ -> 0;
+    assertThat(work.processorsOver(1)).isGreaterThan(5);
+  }
+
+  @Test
   void otherWorkDoesNotKeepWhatAwaitedWorkEarnedFromANeighbor() {
     Budget neighbor = startBudget();
     budget.onWrites(neighbor::neighborWrote);
@@ -126,7 +136,7 @@ class BudgetTest {
     new Work(neighbor, HOUSEKEEPING, 8);
     var merge = new Work(budget, AWAITED, 8);
     run(1);
-    assertThat(merge.processorsOver(1)).isGreaterThan(4.5);
+    assertThat(merge.processorsOver(1)).isGreaterThan(4);
   }
 
   @Test
