@@ -35,6 +35,9 @@ The marks are in memory. After a restart of the leader the count starts again, w
 
 In the simulation, two machines take 10 s for each of eight builds that the third does at once. They were still at the second or third build 20 s after the last statement. Now they are level by then.
 
+The `large` lane then held every rule in both of two runs, with 6 and 5 faults, where it had ended at its first. In one, a follower was 1.3 GB of builds behind and took a snapshot of 666 MB in 16 s.
+The run that failed before them shared its cores with other work. The parts of the change were not timed apart.
+
 ## A fill that was taken for dead
 
 [At full size](full-size.md) two followers fetched a snapshot for no known reason, on machines that were building. Elsewhere a follower sometimes logged a `NoSuchFileException` in its copy's folder, and then did the same.

@@ -63,7 +63,7 @@ Six alternating runs of `bench --shards 4 --rows 3000000` on 16 cores, the first
 | write p99 in the merge, ms | 8.1 to 10.3 | 8.6 to 15.0 |
 | settled, s | 22 to 30 | 14 once, and **42 to 51** five times |
 
-Neither change was expected, and neither is traced. The first branch went from 2.7 s to 1.0, perhaps because the budget now sees quicker syncs. In the slow runs, the branch nodes still held
+Neither change was expected. The settling was [traced later](settling.md). The first branch went from 2.7 s to 1.0, perhaps because the budget now sees quicker syncs. In the slow runs, the branch nodes still held
 their old trees long after the swap, with no build and no trash, and one log showed 31 s between the last build and the end. At `e15fe2a` it happened in one run of three.
 
 ## A gateway's first minute

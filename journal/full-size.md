@@ -8,7 +8,7 @@ its 44th shard, the alter would have taken 36 s and the merge under 51. With fou
 | Phase | Cause | How we know | What might mend it |
 | --- | --- | --- | --- |
 | Branch | Two branch leaders lost an election within about a second of starting their copy, so two machines took two copies each, at 27 and 37 MB/s | Their logs. Why they fell silent is not known. Their JVMs were cold, and the builder's rehearsal now starts at that moment | Start the rehearsal later, or let the lead go back while the copy is young |
-| Alter | Those machines built two shards each. Meanwhile their third replica fetched a Raft snapshot, which counts as awaited | The builder had 0.2 to 0.5 cores during the fetch, and 1.2 to 1.5 outside it. The builds took 78 to 100 s | On a branch, nobody waits for a follower's snapshot, so it should give way. Why those two needed one is not known |
+| Alter | Those machines built two shards each. Meanwhile their third replica fetched a Raft snapshot, which counts as awaited | The builder had 0.2 to 0.5 cores during the fetch, and 1.2 to 1.5 outside it. The builds took 78 to 100 s | Since mended: [a slow fill was probably taken for dead](bounded-lag.md#a-fill-that-was-taken-for-dead), and such a snapshot now gives way |
 | Merge | Two machines of one shard lost 30 to 48% to their hosts, and built at the budget's floor of 0.25 cores | Steal time, and each thread's processor time | Take the finished files from the replica that has them. That one was done after 42 s |
 | Settling | The slower of those machines went on at the floor for lesser work | The same | The same |
 | After the swap | A leader compacted at 0.4 cores while it wrote 3 MB/s, and held writes for up to 438 ms | Each thread's processor time, on one of three such leaders | The budget charges a compaction for what it writes. One that drops a deleted table writes nearly nothing, and should pay for what it reads |

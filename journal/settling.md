@@ -1,0 +1,26 @@
+# Why settling took half a minute more
+
+## The problem
+
+`bench --shards 4 --rows 3000000` was [settled after 14 s in one run, and after 42 to 51 in five](fewer-steps-in-a-write.md#what-it-cost-elsewhere). It looked like a timer of 30 s. There is none.
+We noted each replica's `settled`, the files in its trash and the stacks of its sweeps every 4 s, on 8 cores at 200 writes/s, and found two waits of that length.
+
+## A deletion slept
+
+Some branch replicas kept the same 43 files in their trash for 16 s and more, with no build and no sweep. RocksDB deletes a file in steps of 2 MB, and sleeps each off at the rate that it had then. But it cannot cut short a
+file that has a second link, so it takes that in one step. A mirror's files are linked by its seed for 20 s. If the mirror's table was dropped in that time while another shard was building, the rate was 1 MB/s, and a file of 30 MB cost 30 s.
+
+| Option | For and against |
+| --- | --- |
+| A higher least rate for all deletions | 48 shards on a node would each get it |
+| A higher rate whenever any file is linked | A build links its source, so that is every merge |
+| Unlink such files ourselves | A checkpoint may be about to link them |
+| **At least 64 MB/s while a dropped table's files are linked elsewhere** | Taken. Removing one of several links frees nothing, so it harms no write |
+
+The branch nodes were settled over 30 s after their last build before, and within 5 s in the four runs after. A compaction's input that is linked elsewhere can still cost such a sleep, of a minute at most.
+
+## The old table is read once more
+
+In the same runs production's sweeps spent 18 to 42 s in the compaction that frees the old table, so the cycle was still settled only after 45 to 53 s, against 55. That is not mended.
+A table that was just loaded, at 50 MB a shard, probably lies in the top level, where RocksDB deletes no file by its range. It is then read through at the rate of housekeeping. Stopping other compactions for ranges of 8 MB, and not only from 64,
+gave 45 s against 52 in one run each, and was not taken.
