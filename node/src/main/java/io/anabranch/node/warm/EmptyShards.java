@@ -106,8 +106,9 @@ final class EmptyShards {
   }
 
   private StatementRequests.Answer write(Statement statement) {
-    return new StatementRequests.Answer(
-        reply(statement, List.of(), 1), 1, 0, 1, false, false, SEEN);
+    Reply reply = reply(statement, List.of(), 1);
+    long position = reply instanceof Reply.Page ? 1 : StatementRequests.NO_POSITION;
+    return new StatementRequests.Answer(reply, 1, 0, position, false, false, SEEN);
   }
 
   private StatementRequests.Queried read(Statement statement) {

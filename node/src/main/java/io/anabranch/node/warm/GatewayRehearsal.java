@@ -33,6 +33,9 @@ public final class GatewayRehearsal {
   /** The JVM first compiles a method after 256 calls. */
   private static final int ROUNDS = 300;
 
+  /** A busy compiler starts later, and a query's own steps get no calls from the writes. */
+  private static final int QUERY_ROUNDS = 600;
+
   private static final int ROUNDS_PER_LEADER = 100;
 
   private static final String USER = "rehearsal";
@@ -112,8 +115,8 @@ public final class GatewayRehearsal {
     for (String sql : STATEMENTS) {
       try (PreparedStatement prepared = client.prepareStatement(sql);
           Statement plain = client.createStatement()) {
-        plain.execute(sql.replace("?", "0"));
-        for (int round = 0; round < ROUNDS; round++) {
+        boolean isQuery = plain.execute(sql.replace("?", "0"));
+        for (int round = 0; round < (isQuery ? QUERY_ROUNDS : ROUNDS); round++) {
           prepared.setLong(1, round);
           rows += prepared.execute() ? 0 : prepared.getUpdateCount();
         }
