@@ -30,6 +30,12 @@ the merged versions. Casts between versions vanish, and the table merge runs unc
 Plain substitution is wrong in one case: a conversion to or from text, followed by a rename. The restated conversion would use the new names. It gets a `CASE`
 for each renamed value, which also makes the diff's SQL right.
 
+## Misfits that block nothing
+
+A request took the branch's misfits for those of its merge. But a row with a value that production added later is a misfit only on the older branch, so the request warned of a block
+that never came. Widenings and dropped checks did the same. Leaving out every table that production has changed would have hidden true misfits. So the branch shard
+runs each misfit of such a table through the merge's own change, and lists those that fail.
+
 ## Comments and INCLUDE
 
 Comments are a map in the schema, by object id, and no field of a table. So a comment alters no table, and production takes it at any size.

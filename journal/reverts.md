@@ -44,10 +44,22 @@ own mapping. The mirror keeps no trees for a revert, which keeps them off the br
   seeds failed. The store now lets such a root leave columns out.
 - A mirror that had applied a rewrite but not yet its revert reported `needs_rebase`, and `branch wait` exited 3. 5 of 64 seeds failed. The catalog now knows
   that such a branch will be fed again.
+- A merge that copied a table and widened an indexed column kept that index, but its revert took the narrowing for a new value. So the index was built a second time after the swap, and
+  the revert waited for it. Trying the commands by hand showed it. A narrowing that keeps the bytes now keeps the index too.
 
 ## Left undone
 
-- `--fill` changes the mapping, so it copies the table. It could rewrite only the rows inserted since, found by a partial index on the hidden marker.
+- `--fill` changes the mapping, so it copies the table. No shortcut that we found is both sound and independent of size:
+
+  | option | against |
+  | --- | --- |
+  | Rewrite only the rows inserted since, found by a partial index on the hidden marker | Its time follows the inserts: 8 million rows after 30 minutes at peak. A fill reads the row as it is at the swap, so the patches must follow later updates, and vanish if the revert is blocked. That is a shadow of part of a table, which the store does not have. Every insert would pay for the index |
+  | Compute the fill on each read, until a purge has written it | A slot's stand-in is a constant, which is what lets a writer work out the stored row without reading it. An old `NOT NULL`, check or index on the column would still need a scan |
+
+- A dropped generated column is computed again at the revert, which copies: 9.5 s for 300,000 rows on a loaded machine. Kept as a hidden generated column, its expression could fail a
+  write that the new schema allows. Building the old rows after the swap would make a merge without a copy take a table's disk.
+- `DROP EXPRESSION` copies at the merge. Afterwards the column and its expression drift apart, so either the merge stores a second value or the revert computes every row. We kept the
+  revert quick. The request used to say that nothing is copied, because it costed the visible change. It now costs the stored one.
 - A change of primary key rebuilds the old table after the swap, because a root has no record of which rows claim a key.
 - The p99 just after a swap is 1.3, 1.9 and 3.2 times idle for the three changes, against a goal of 1.25. It was still 1.7 times idle with nothing kept, after
   the last revert, so the cause may be the recent swaps. The next step is a longer run beside one with `--keep 0`.
