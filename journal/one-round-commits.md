@@ -112,17 +112,26 @@ over the three lower rows of ours is noise, and the gain with 64 clients is not 
 [borrow the caller's thread](cost-of-a-write.md#who-runs-the-shards-work), which also runs up to four brief tasks that the first one gives. A commit of over 64 rows still moves to the loop.
 The gateway also asks the hot shard first.
 
-| transfers a second | one client | 64 clients | Zipf 1.1, 16 clients | hot row last | hot row first |
-| --- | --- | --- | --- | --- | --- |
-| acknowledged after two rounds (`89755ba`) | 183, 259, 272 | 3,631, 5,534, 5,740 | 1,700, 2,185, 2,222 | 946, 1,209, 1,255 | 496, 709, 727 |
-| PostgreSQL beside it | 776, 1,001, 1,038 | 14,085, 21,444, 22,950 | 3,588, 4,329, 4,486 | 803, 938, 1,029 | 768, 887, 897 |
+Five clusters were warmed on one such machine, and then took turns at 3 s of each load, four times over. These runs did not check the sums. [Performance](../docs/performance.md#transfers) has runs that did, beside PostgreSQL.
 
-[Performance](../docs/performance.md#transfers) has the figures after the change, from another machine of the same kind. The host held up the first run of each.
+| transfers a second | one client | 64 clients | hot row last | hot row first |
+| --- | --- | --- | --- | --- |
+| before (`89755ba`) | 243-258 | 4,669-5,625 | 1,169-1,216 | 679-719 |
+| **in place** (`eb725bd`) | 227-274 | 5,220-6,588 | 1,287-1,323 | 702-802 |
+| and no bound on the time that loops borrow | 236-245 | 4,660-6,292 | 1,355-1,444 | 724-776 |
+| or `jdk.pollerMode=1` | 241-272 | 5,955-6,733 | 1,366-1,417 | 751-843 |
+| or both | 241-269 | 5,258-6,904 | 1,309-1,386 | 768-792 |
+
+Running in place gained 10% with the hot row last and 7% with it first, and won every turn of both. One client gained nothing that shows.
+
+The other two stayed out. The bound keeps heartbeats flowing, and lifting it did nothing for the case that misses. The poller's mode saves a gateway one wake-up for each statement, and gained 5%. But a saturated gateway on
+one core then took 32 to 44 µs a write for 28 to 38, in two alternating runs on a busy machine.
 
 ## What is left
 
 With the hot row last, a transfer holds it for 0.7 ms, and with it first for 1.3 ms. Both are client round trips: four hops between processes, where PostgreSQL has two. So with the hot row
-first, the goal of 1,000 is **missed**, and PostgreSQL is ahead.
+first, the goal of 1,000 is **missed**, and PostgreSQL is ahead. A gateway wakes three threads on a statement's way in and two on its way out.
+To get near 1,000, we think that one thread would have to own both of its sockets, which is the state machine that [we chose not to write](gateway-threads.md#the-choice).
 
 ## How the tests did
 
