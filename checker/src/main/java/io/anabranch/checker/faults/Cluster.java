@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.workload.Patience;
 import io.anabranch.checker.workload.Priority;
-import io.anabranch.checker.workload.Workload;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -91,9 +90,7 @@ final class Cluster implements AutoCloseable {
 
   /** Returns how long to wait for a failpoint, which is time for several cycles. */
   Duration aimLimit() {
-    return lane.kind().load().extra() == Workload.Extra.IDLE_ROWS
-        ? Patience.LIMIT
-        : Duration.ofSeconds(90);
+    return lane.kind() == Lane.Kind.LARGE ? Patience.LIMIT : Duration.ofSeconds(90);
   }
 
   Network network() {
@@ -190,16 +187,6 @@ final class Cluster implements AutoCloseable {
   /** Asks a machine whether it has caught up. */
   boolean isUp(Machine machine) {
     return status(machine).get("up").asBoolean();
-  }
-
-  /** Waits until no replica has anything left to copy, build or delete. */
-  void awaitSettled(Side side) {
-    Patience.until(
-        side + " settled",
-        () ->
-            replicas(side).stream()
-                .flatMap(machine -> status(machine).path("shards").valueStream())
-                .allMatch(shard -> shard.get("settled").asBoolean()));
   }
 
   /** The shards take their preferred leaders from the replicas in turn. */

@@ -37,8 +37,6 @@ public record Lane(List<Kind> kinds, int number, long seed) {
     PEAK,
     /** Its builds and seeds take seconds, and all faults land inside them. */
     LARGE,
-    /** As large, and each fault is a loss of power late in the build of a merge, or in a seed. */
-    RESUMED,
     /** It has large commits, DDL with rows, sums and resets. Half its faults land in the first. */
     BULK,
     /** Its faults strike while one replica has a build or a seed that another lacks. */
@@ -59,7 +57,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
           this == PEAK ? PEAK_RATE : 0,
           switch (this) {
             case PLAIN, TLS, PEAK, UNEVEN -> Workload.Extra.NONE;
-            case LARGE, RESUMED -> Workload.Extra.IDLE_ROWS;
+            case LARGE -> Workload.Extra.IDLE_ROWS;
             case BULK -> Workload.Extra.BULK;
             case EVERYDAY -> Workload.Extra.EVERYDAY;
             case REVERTS -> Workload.Extra.REVERTS;
@@ -93,7 +91,6 @@ public record Lane(List<Kind> kinds, int number, long seed) {
                   Scenario.matching(Reverts.all(), only),
                   Scenario.matching(besideReverts(all), only));
           case UNEVEN -> endless(Scenario.matching(UnevenReplicas.all(), only), ownSeed());
-          case RESUMED -> endless(Scenario.matching(LongCopies.fromRest(), only), ownSeed());
           case LARGE ->
               alternate(
                   Scenario.matching(LongCopies.all(), only), Scenario.matching(all, IN_A_COPY));
@@ -120,7 +117,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
       case PLAIN, TLS, BULK, EVERYDAY, REVERTS -> 2 + number % 3;
       case UNEVEN -> 1 + number % 3;
       case PEAK -> 2;
-      case LARGE, RESUMED -> 1;
+      case LARGE -> 1;
     };
   }
 

@@ -18,16 +18,13 @@ final class LongCopies {
   private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.SAME_KEYS);
   private static final Aim INGESTED = new Aim("build.ingested", Side.PRODUCTION, Course.DIRECT);
   private static final Aim COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
-  private static final List<Aim> LATE = List.of(SCANNED, INGESTED, COPIED);
 
   private LongCopies() {}
 
   static List<Scenario> all() {
     var all = new ArrayList<Scenario>();
-    for (Aim late : LATE) {
-      all.add(
-          new Scenario(
-              "resume after power loss at " + late, stage -> resume(stage, late, () -> {})));
+    for (Aim late : List.of(SCANNED, INGESTED, COPIED)) {
+      all.add(new Scenario("resume after power loss at " + late, stage -> resume(stage, late)));
     }
     for (Aim early :
         List.of(
@@ -48,28 +45,14 @@ final class LongCopies {
   }
 
   /**
-   * Aims only once production is settled. Before that, the fault may strike the build of a late
-   * replica or for a revert, whose files the next merge rightly replaces.
-   */
-  static List<Scenario> fromRest() {
-    return LATE.stream()
-        .map(late ->
-            new Scenario(
-                "resume from rest after power loss at " + late,
-                stage -> resume(stage, late, () -> stage.cluster().awaitSettled(Side.PRODUCTION))))
-        .toList();
-  }
-
-  /**
    * Cuts the power of a whole cluster, so that no replica can simply fetch the result from another.
    */
-  private static void resume(Stage stage, Aim late, Runnable beforeAiming) throws IOException {
+  private static void resume(Stage stage, Aim late) throws IOException {
     Cycles cycles = stage.cycles();
     IntSupplier done = late.side() == Side.PRODUCTION ? cycles::merges : cycles::branches;
     // The merge that is under way may be going to be cancelled, and its files with it.
     cycles.favour(late.course());
     awaitMore(cycles::merges, cycles.merges());
-    beforeAiming.run();
     FileTime began = FileTime.from(Instant.now());
     stage.aim(
         late,

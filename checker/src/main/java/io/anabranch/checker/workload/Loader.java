@@ -15,18 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends slow COPYs to a table of its own, and later counts and deletes what each one left. */
 final class Loader implements AutoCloseable {
-  /**
-   * At a kilobyte each, enough for the shards to hold some rows while the rest are on their way.
-   */
-  private static final int ROWS_PER_SHARD = 250;
+  /** Enough for the shards to hold some rows while the rest are on their way. */
+  static final Size ORDINARY = new Size(250, "x".repeat(1000), 7000);
 
-  private static final String FILLER = "x".repeat(1000);
+  /** The commit becomes large before half of its rows have come. */
+  static final Size LARGE = new Size(20_000, "x".repeat(300), 15_000);
+
   private static final int SENDING_MILLIS = 3000;
-  private static final int REST_MILLIS = 7000;
 
   private final Session session;
   private final Tables tables;
   private final History history;
+  private final Size size;
   private final int rows;
 
   /** These may yet commit, so they are counted last. */
@@ -34,13 +34,16 @@ final class Loader implements AutoCloseable {
 
   private int loads;
 
+  record Size(int rowsPerShard, String filler, int restMillis) {}
+
   private record Sent(int number, Span span, Outcome outcome, @Nullable Failure failure) {}
 
-  Loader(URI url, Tables tables, History history, int shards) throws SQLException {
+  Loader(URI url, Tables tables, History history, int shards, Size size) throws SQLException {
     this.session = new Session(url);
     this.tables = tables;
     this.history = history;
-    rows = ROWS_PER_SHARD * shards;
+    this.size = size;
+    rows = size.rowsPerShard() * shards;
     session.execute(
         tables.named(
             "CREATE TABLE @loads (line integer, number integer, filler text, echo integer, PRIMARY KEY (line, number))"));
@@ -48,7 +51,7 @@ final class Loader implements AutoCloseable {
 
   void step() {
     Sent sent = send(++loads);
-    Patience.sleep(REST_MILLIS);
+    Patience.sleep(size.restMillis());
     if (sent.outcome() == Outcome.UNKNOWN) {
       inDoubt.add(sent);
     } else {
@@ -65,7 +68,7 @@ final class Loader implements AutoCloseable {
   private Sent send(int number) {
     List<String> lines =
         IntStream.range(0, rows)
-            .mapToObj(line -> line + "\t" + number + "\t" + FILLER + "\t" + line + "\n")
+            .mapToObj(line -> line + "\t" + number + "\t" + size.filler() + "\t" + line + "\n")
             .toList();
     long start = Span.now();
     try {
@@ -81,7 +84,7 @@ final class Loader implements AutoCloseable {
         insist(
                 "SELECT count(*) FROM @loads WHERE number = ? AND filler = ? AND echo = line",
                 sent.number(),
-                FILLER)
+                size.filler())
             .getFirst();
     history.add(new Event.Copy(sent.span(), sent.outcome(), sent.failure(), rows, found));
     insist("DELETE FROM @loads WHERE number = ?", sent.number());

@@ -100,7 +100,9 @@ public final class Workload implements AutoCloseable {
       shards = session.positions().size();
       history.add(tables.create(session));
     }
-    var loader = new Loader(url, tables, history, shards);
+    var loader =
+        new Loader(
+            url, tables, history, shards, extra == Extra.REVERTS ? Loader.LARGE : Loader.ORDINARY);
     clients = new Crew(history);
     control = new Crew(history);
     clients.repeat("hiccup meter", 0, this::measureHiccup, () -> {});
