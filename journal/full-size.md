@@ -3,7 +3,7 @@
 ## The problem
 
 Twelve shards took 118 and 121 s after [the direct builds](direct-builds.md). The 48 shards of [the docs](../docs/scale.md) took 292 s. Most shards were as quick as at twelve: had each phase ended with
-its 44th shard, the alter would have taken 36 s and the merge under 51. With four times the machines, something rare happens in every phase, and the cycle waits for it. None of the causes below is mended.
+its 44th shard, the alter would have taken 36 s and the merge under 51. With four times the machines, something rare happens in every phase, and the cycle waits for it. The table says which causes have been mended since.
 
 | Phase | Cause | How we know | What might mend it |
 | --- | --- | --- | --- |

@@ -17,10 +17,15 @@ file that has a second link, so it takes that in one step. A mirror's files are 
 | Unlink such files ourselves | A checkpoint may be about to link them |
 | **At least 64 MB/s while a dropped table's files are linked elsewhere** | Taken. Removing one of several links frees nothing, so it harms no write |
 
-The branch nodes were settled over 30 s after their last build before, and within 5 s in the four runs after. A compaction's input that is linked elsewhere can still cost such a sleep, of a minute at most.
+The branch nodes were settled over 30 s after their last build before, and within 5 s in the runs after. A compaction's input that is linked elsewhere can still cost such a sleep, of a minute at most.
 
 ## The old table is read once more
 
 In the same runs production's sweeps spent 18 to 42 s in the compaction that frees the old table, so the cycle was still settled only after 45 to 53 s, against 55. That is not mended.
 A table that was just loaded, at 50 MB a shard, probably lies in the top level, where RocksDB deletes no file by its range. It is then read through at the rate of housekeeping. Stopping other compactions for ranges of 8 MB, and not only from 64,
 gave 45 s against 52 in one run each, and was not taken.
+
+## On a quiet machine
+
+The command above ran four times on each side of the change, in turn, on 16 quiet cores with `--warm-up 5 --idle 3`. It was settled after 12.2 to 18.3 s before and 11.1 to 16.2 s after, which is no clear gain.
+The slow case came in neither, so these runs cannot show that it is gone. Both sides had that day's other changes to sweeps and compactions.
