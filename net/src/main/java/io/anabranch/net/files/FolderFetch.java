@@ -76,7 +76,9 @@ final class FolderFetch {
   /** Copies until it is done, or the result is cancelled. */
   Done run() {
     requireWanted();
-    if (!Files.exists(folder)) {
+    if (Files.exists(folder)) {
+      listener.holds(manifest.totalBytes());
+    } else {
       onDisk(this::prepare);
       scheduler.await(
           CompletableFuture.allOf(

@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,17 @@ class FileTransferTest {
     Files.write(draft, held);
     fetch("a", SOURCE);
     assertCopied();
+  }
+
+  @Test
+  void aFolderThatWasWholeAlreadyCountsAsHeld() {
+    fetch("a", SOURCE);
+    var manifest = FileManifest.of("a", original);
+    var held = new AtomicLong();
+    scheduler.await(
+        receiver.fetch(
+            List.of(SOURCE), manifest, parent.resolve("copy"), () -> Priority.AWAITED, held::set));
+    assertThat(held).hasValue(manifest.totalBytes());
   }
 
   @Test
