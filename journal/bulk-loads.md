@@ -62,8 +62,71 @@ uses the shard, pieces are four times as large, since the loop stood idle for a 
 | after (`4dd4062`), with [a quicker codec](fewer-steps-in-a-write.md) | 35, 39, 43 | 21, 22, 24 |
 | PostgreSQL 15 | 16, 17, 17 | |
 
-The filter alone took the loop from 69 s to 43, in one run each on a busy machine. The aim was 8 s. What is left is flat: four inserts into write buffers for each row, two encodings and a
-scan, all on one thread, and no part above 15%. Reaching the aim needs the drain to become a build of files, off the loop.
+The filter alone took the loop from 69 s to 43, in one run each on a busy machine. The aim was 8 s.
+
+## Taking the work off the loop
+
+That left 11 µs a row, nearly all on the shard's one thread. A profile of 3 million rows gave it 40 s: 9.6 to lock and check row by row, 9.0 to turn those rows into pieces, 6.9 to read and
+apply slices, and 10.8 to encode batches and insert them into write buffers. Only one of these must be on the loop: the drain's two inserts a row, about 0.7 µs. With the four inserts that
+the design makes, and the flushes and compactions behind them, the floor is about 9 µs of processor a row on that machine, or a little over 1 µs on 8 cores.
+
+| step | what changed |
+| --- | --- |
+| Whole pieces | Another thread makes a sorted, packed piece of new rows, on the guess that their keys are free. The loop only checks each key, and holds it from then on by a search of the piece. No lock or write is listed. The statement answers once the piece is proposed. |
+| Reading ahead | A committed scratch never changes, so other threads read the drain's next slices. |
+| Drafts | They also encode the change log's entry, and work out every write to the trees. A draft may read nothing, so it holds as long as the store's shape does. One that would have to read is not made. |
+| Early writes | A committed piece goes into its scratch on another thread, just before its command applies. Raft waits for that without calling the replica stalled. |
+
+The fast way never waits and never blames a row. At any lock, duplicate or broken rule it declines, and the old way does that batch, so errors and waits have one source.
+
+These are single runs of 3 million rows on 6 cores of a machine whose other load changed much between them, so trust the loop's processor time most.
+
+| cumulative | the loop, s | staging, s | drain, s |
+| --- | --- | --- | --- |
+| before | 41.4 | 45.6 | 13.8 |
+| whole pieces, larger batches from the gateway, reading one slice ahead | 18.7 to 20.4 | 14.5 to 19.3 | 10.1 to 11.0 |
+| drafts, two slices in the log, a filter that errs less | 17.0 | 19.1 | 7.8 |
+| early writes, and making the next piece during this one's check | 10.5 | 12.8 | 6.9 |
+
+On a quiet machine `89755ba2` took 32.7 to 33.5 s on one shard and 18.0 to 18.4 on four, in turn with [the present figures](../docs/performance.md#bulk-statements).
+Other shapes were run once each, with 400,000 rows in scattered order on a node of 1 GB:
+
+| seconds | into an empty table: before, after | into 400,000 rows: before, after |
+| --- | --- | --- |
+| an index outside the key | 7.5, 4.1 | 8.8, 4.0 |
+| a unique index | 20.4, 6.7 | 27.7, 17.8 |
+
+### Not kept, or not built
+
+- Four times larger batches for every `COPY` ran a small gateway out of memory with many at once. They now grow only in a long load, and only while memory is spare.
+- Writing a piece to the scratch when it is proposed would hide its Raft round too. A lost entry would then leave rows on one replica, under a piece number that the next leader uses again.
+- Keeping each piece as a run of its own would make its inserts sequential, but every lookup and every index scan would have to search all pieces.
+
+### Wrong guess
+
+We expected the loop's Java code to be bound by instructions. Its samples lay on first touches of objects, the more so once another core had made them. Handing over flat bytes cured that.
+The shard's option `PerMethodTrapLimit=0` also makes each capturing lambda cost about 55 ns in place of 3, so the code for each row avoids them.
+
+### Beside other writes
+
+`scripts/bulk-work` copied 1 million rows into three replicas on 6 cores of a busy machine, once each:
+
+| | seconds | other writes: p99, slowest, ms |
+| --- | --- | --- |
+| before | 30.7 | 40, 153 |
+| two pieces in the log | 19.7 | 73, 177 |
+| one piece in the log, which was kept (two runs) | 22.5, 21.8 | 64, 121; 58, 146 |
+
+With two pieces and a fifth of the full size, the slowest write was 132 ms beside the `COPY`, 102 beside the `UPDATE` and 48 beside the `DELETE`. So the limit of 100 ms did not hold on full cores,
+before or after, and the p99 is worse than it was. The likely cause is that the same work now takes more cores at once. The lane's rest after a slow turn was not measured by itself.
+
+### What is left
+
+- Staging and draining still follow each other, and each row still passes through write buffers four times. Flushes and compactions are about 30% of a shard's processor time.
+  Ingesting files would remove much of that, with the trouble described above.
+- The gateway parses on one thread, at 1.5 to 2 µs a row. That is untouched, and bounds staging on any number of shards.
+- A unique index, a freeze or an unfinished build makes a drain read, so it gets no draft. A unique index also costs a seek for each row.
+- A `COPY` that has crossed a swap of its own table goes on row by row.
 
 ## Out
 

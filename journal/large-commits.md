@@ -46,8 +46,7 @@ The results are in [the docs](../docs/performance.md#bulk-statements). In a prof
 asking the scratch for rows that it lacked, three times each. Remembering those misses until the next piece left one. Local runs were too noisy to give that change's own gain.
 
 A staged row cost about 33 µs from end to end. A row of a small commit cost about 6 in [earlier loads](bulk-loads.md), which were in key order and had several
-connections. It is written twice, with its index entries, and one connection's pieces do not overlap their Raft rounds. Turning a sorted scratch into
-files and ingesting them would remove most of the drain, and is not tried.
+connections. It is written twice, with its index entries. Most of that work has since [left the loop](bulk-loads.md#taking-the-work-off-the-loop).
 
 In the first measurement, other writes passed 100 ms in four of nine runs, once by far (416 ms), and the cause was not traced. The docs' later runs had
 [one budget](one-budget.md) and another machine, and which of the two halved their times is not known. A statement's first piece is eight times the
