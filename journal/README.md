@@ -85,7 +85,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [merges-that-compose](merges-that-compose.md) | A merge goes by the steps of an edit |
 | [swap-under-transactions](swap-under-transactions.md) | A swap translates open transactions |
 | [fastest-replicas](fastest-replicas.md) | A merge waits only for its fastest replicas |
-| [merges-side-by-side](merges-side-by-side.md) | Merges of different tables build together; pauses, estimates and direct DDL |
+| [merges-side-by-side](merges-side-by-side.md) | Merges of different tables build together; pauses, estimates, direct DDL, and what a small merge costs |
 | [reverts](reverts.md) | What a merge destroys stays in hidden columns, and a revert is one more switch |
 | [many-tables](many-tables.md) | A merge of 2,000 tables |
 | [catalog-drivers](catalog-drivers.md) | The catalog's drivers restart from the top |

@@ -66,7 +66,7 @@ One run, with 2 million rows on 2 shards of 3 replicas and 300 writes/s, on 8 sh
 | Dropping an index | 0.3 | 0.12 |
 
 We had taken the branch's copy for the same work as production's. But a branch builds every index again, and production keeps those that the change does not touch. The branch's time is now scaled by that share, and
-[later runs](#on-a-quiet-machine) put that estimate within a factor of 1.25.
+[later runs](#on-a-quiet-machine) put that estimate within a factor of 1.25, though two of [three more](../docs/merging.md#measured-times) missed 1.5.
 
 ## Direct DDL
 
@@ -87,7 +87,7 @@ Those statements took 75 to 200 ms in all. Afterwards, 160 statements on a new c
 
 ## On a quiet machine
 
-Three runs of `9fec602f` had 8 cores to themselves, with 3 million rows. [Merging](../docs/merging.md#measured-times) has the method and every figure. Release 0.1.0 has no such script, so there is no figure from before.
+Three runs of `9fec602f` had 8 cores to themselves, with 3 million rows. They used the script and load that [Merging](../docs/merging.md#measured-times) describes, with six small merges beside a rebuild. Release 0.1.0 has no such script, so there is no figure from before.
 
 | | Busy, one run each | Quiet | Target |
 | --- | --- | --- | --- |
@@ -99,8 +99,53 @@ Three runs of `9fec602f` had 8 cores to themselves, with 3 million rows. [Mergin
 
 The code and the sizes differ too, so the columns do not measure a gain.
 
+## Closer estimates
+
+Those runs missed 9 of 18 estimates. A merge that read no rows took 0.10 to 0.17 s against a constant 0.3, a check 1.13 to 1.53 s against 1.0, and an index outside the key 3.9 to 5.4 s against 2.4 to 2.9.
+
+| Change | Why |
+| --- | --- |
+| The fixed time is the median of the last three merges that read no rows | No constant fits: it is 0.15 s on 2 shards and 0.8 on 48. One that took over 5 s has waited for something, and does not count |
+| It is doubled for a build | Building 20,000 rows added 0.1 to 0.2 s |
+| A scan costs 0.85 µs a row | The 0.6 was a guess |
+| An index costs 2.6 µs unless it starts as the key does | Its runs overlap, and must be merged |
+| The command line prints two digits | It rounded 0.15 s up to 1 |
+
+New runs then met 14 of 18, and 24 of 27 for small merges, where the old code beside them met 17 of 27. A cluster's first copy still takes three times its estimate.
+
+## What a small merge costs
+
+One run of `c9cd2d8d` on a quiet machine took the two loads apart, with 3 million rows. A second copied up to 50,000 rows on the loop, in place of 5,000, and so without files or flushes.
+
+| Window | p99, ms | Production's cores | MB/s written | With 50,000 |
+| --- | --- | --- | --- | --- |
+| Idle | 5.3 | 0.72 | 0.8 | 5.3, 0.75, 0.8 |
+| Six small merges | 7.7 | 1.64 | 37 | 7.6, 1.31, 17 |
+| The rebuild | 6.9 | 3.42 | 129 | 8.2, 4.03, 137 |
+| Both | 10.8 | 4.51 | 149 | 11.5, 4.47, 133 |
+
+So each misses 1.25 times by itself. The higher limit saved work but no latency, and was not taken. In that run, direct DDL had a median of 36 ms, and its first 20 statements of 51.
+
+**Flushes.** A build through files flushes the whole store twice, and the sweep after it once more. Every few flushes RocksDB rewrites the large table beside it, which we take to be the bytes above. A sweep that finds nothing to
+delete now flushes nothing, which spares DDL on empty tables and the end of an added column's chance to revert. Three runs beside the old code showed no gain, at 26 to 30 MB/s against 26 or 27, since two in three of the script's merges build.
+
+**The gateway's compiler.** Its optimized code had never seen a stale reply or a retyped result, so the first swaps threw away the methods that every statement runs. Its rehearsal now crosses swaps. That did little for queries
+at first, because the JVM notes steps only in methods that it has compiled once, and a busy compiler gets to them late. So the rehearsal runs 600 queries first. The table covers a gateway's first two swaps and 15 s after each,
+under pgbench on four cores of a busy machine. The JVM's `deoptimization` log counted the traps.
+
+| | Traps | Compiler, s | Rehearsal, s |
+| --- | --- | --- | --- |
+| Without | 99, 98, 68 | 2.6, 1.6, 1.9 | 3.7, 4.2 |
+| With | 17, 13, 12 | 1.7, 1.0, 1.0 | 5.0, 4.9 |
+
+The compiler's time includes what it still had to do from the start. The slowest write during nine small merges went from 41, 46 and 21 ms to 15, 22 and 17. Their p99 stayed: 9.7, 10.3 and 11.0 ms before, and 10.4, 10.0 and 10.1 after.
+
+**The first DDL.** Early statements took about 200 ms of processor each, over seven processes that run this code too seldom to compile it, and the compilers took 130 ms more. The very first also waited for a gateway to connect to the catalog, and
+for shards to link a plan's footprint. Gateways now connect at their start, and shards rehearse small changes. Together those took the slowest statement from 254, 195 and 204 ms to 107, 139 and 134, and left the medians as they were.
+The catalog's leader still loads 130 classes in its first statement. Rehearsing that needs a throwaway catalog that writes no audit line, and was not built.
+
 ## What is not known
 
-- How much of the rise in p99 is the rebuild's, and how much the small merges'. No run had one without the other.
-- Why an index outside the key took longer than its estimate in every run, by 1.4 to 2 times.
-- How a pause behaves in mid-copy on a quiet machine. In all three runs every row had been copied before it.
+- Why writes queued for up to 1 s during small merges with 48 shards on 8 cores. Each of 288 replicas takes every step of a switch, so the cores may simply be full. It was one run, with no older code beside it.
+- What is left in the p99 of small merges. Every swap makes gateways plan each statement again, and shards compile it again, whatever its table. That was not timed alone.
+- How a pause behaves in mid-copy on a quiet machine. In every such run all rows had been copied before it.

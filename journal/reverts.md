@@ -61,5 +61,12 @@ own mapping. The mirror keeps no trees for a revert, which keeps them off the br
 - `DROP EXPRESSION` copies at the merge. Afterwards the column and its expression drift apart, so either the merge stores a second value or the revert computes every row. We kept the
   revert quick. The request used to say that nothing is copied, because it costed the visible change. It now costs the stored one.
 - A change of primary key rebuilds the old table after the swap, because a root has no record of which rows claim a key.
-- The p99 just after a swap is 1.3, 1.9 and 3.2 times idle for the three changes, against a goal of 1.25. It was still 1.7 times idle with nothing kept, after
-  the last revert, so the cause may be the recent swaps. The next step is a longer run beside one with `--keep 0`.
+
+## The p99 after a swap
+
+Six runs at 3,000 writes/s had a p99 of 1.3, 1.9 and 3.2 times idle after the standard change, a dropped column and a rewrite: medians of 7.2, 10.5 and 17 ms against 5.4, with single runs up to 116.
+It was still 9.3 with nothing kept, after the last revert. Reverts took 0.49 to 0.81 s there, and held no write for over 14 ms. No run had `--keep 0`.
+
+[The control](../docs/reverting.md#what-it-costs), at 300 writes/s, clears keeping of a dropped column and of the standard change: both arms read alike. The four clusters that shared a disk were slow together after the standard change,
+and in the one pair that ran beside lighter work neither was. We suspect the deletion of old files, and did not trace it. A kept rewrite may cost something, at 9.0 to 21 ms against 6.7 to 9.2, as its second write of each row
+would explain. Three runs cannot tell, and the control was not repeated at 3,000 writes/s.
