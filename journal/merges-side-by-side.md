@@ -124,7 +124,7 @@ One run of `c9cd2d8d` on a quiet machine took the two loads apart, with 3 millio
 | The rebuild | 6.9 | 3.42 | 129 | 8.2, 4.03, 137 |
 | Both | 10.8 | 4.51 | 149 | 11.5, 4.47, 133 |
 
-So each misses 1.25 times by itself. The higher limit saved work but no latency, and was not taken. In that run, direct DDL had a median of 36 ms, and its first 20 statements of 51.
+So each misses 1.25 times by itself. The higher limit saved work but no latency, and was not taken. In another run of that commit, direct DDL had a median of 36 ms, and its first 20 statements of 51.
 
 **Flushes.** A build through files flushes the whole store twice, and the sweep after it once more. Every few flushes RocksDB rewrites the large table beside it, which we take to be the bytes above. A sweep that finds nothing to
 delete now flushes nothing, which spares DDL on empty tables and the end of an added column's chance to revert. Three runs beside the old code showed no gain, at 26 to 30 MB/s against 26 or 27, since two in three of the script's merges build.
@@ -140,7 +140,7 @@ under pgbench on four cores of a busy machine. The JVM's `deoptimization` log co
 
 The compiler's time includes what it still had to do from the start. The slowest write during nine small merges went from 41, 46 and 21 ms to 15, 22 and 17. Their p99 stayed: 9.7, 10.3 and 11.0 ms before, and 10.4, 10.0 and 10.1 after.
 
-**The first DDL.** Early statements took about 200 ms of processor each, over seven processes that run this code too seldom to compile it, and the compilers took 130 ms more. The very first also waited for a gateway to connect to the catalog, and
+**The first DDL.** Early statements took about 250 ms of processor each on a busy machine, over seven processes that run this code too seldom to compile it, and the compilers took 130 ms more. The very first also waited for a gateway to connect to the catalog, and
 for shards to link a plan's footprint. Gateways now connect at their start, and shards rehearse small changes. Together those took the slowest statement from 254, 195 and 204 ms to 107, 139 and 134, and left the medians as they were.
 The catalog's leader still loads 130 classes in its first statement. Rehearsing that needs a throwaway catalog that writes no audit line, and was not built.
 
