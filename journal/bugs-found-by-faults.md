@@ -43,6 +43,10 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | Small dropped tables stayed on an idle replica | The same check, in the short suite | They share files, and only a range of over 1 MB was compacted | A sweep compacts any range in a family of up to 4 MB |
 | A lost leader held writes for up to 4.2 s | Any loss of a leader, at 48 shards | [The new one made some 165 TLS handshakes at once](handshakes-at-failover.md) | Production's nodes stay connected |
 | Commands took 3 to 20 s longer, and a healthy catalog node did not answer `status` for 4 minutes | None: the `tls` lane on a machine with a name server, which its nodes could not reach | The JDK's HTTPS server looks up each client's name before the handshake. We first blamed starved processors, until the delays proved to come in steps of 3 s. The machines of other runs had no name server. | Reverse look-ups are switched off. The same 17 faults then took 5 minutes, not 13. |
+| Two branch followers stayed behind for over 4 minutes | None: a migration of 330 MB every 40 s | They applied nothing while they built, at low priority | [Their lag is bounded](bounded-lag.md) |
+| A whole seed of 666 MB was thrown away and copied again | Power loss on the branch cluster once the copy was complete | While the files were checked again, the copy reported no bytes. The trial of lenders read that as 0 MB/s, so any rival won. An earlier run passed only because the check ended within the trial. | A folder that is whole counts as held |
+| A `COPY` into a table that no merge touched failed with `40001` | None: two other tables swapped, and the lead moved for balance, within its 3 s | `CrossedSwaps` belongs to the leader's term, and the replicated state keeps only the last swap | **Open.** The state could keep the version at which each table last changed. |
+| `merge apply` exited 3 | None: another merge's rewrite had just begun to rebase the branch | The command calls off such a rebase only if it has not begun, and otherwise refuses | **Open.** It could wait for the rebase. |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
@@ -111,6 +115,8 @@ leader would never be compiled.
 - **Two faults escaped their limits.** The loss of a leader in the middle of a large copy had a longer name, and so no limit of 1 s. And a
   restarted leader was given a fixed 10 s to lead again, which a warm-up outlasts. The fault now lasts until it leads.
 - **A full disk could fail to fill.** If the node deleted a file just then, the lane ended as a breakdown. The fault now takes that room too.
+- **It took a new leader for a node that is down.** The first rule on rolling restarts asked each peer's status as a node was stopped. One had taken the lead
+  20 ms before, and was not `up` for that moment. The rule now counts only nodes that have not been up since their start.
 - **It misdated lost connections.** An idle connection learns of its gateway's death at its next use, after the fault has
   ended. The error now dates from that connection's last answer.
 - **TLS made it too slow.** With ordinary addresses in the namespaces, each command spent about 2 s of CPU, and on a busy
@@ -120,6 +126,15 @@ leader would never be compiled.
   cycle's branches while the next merge is prepared took a fault from about 20 s to 15 s on four cores, with no check dropped.
   The two runs drew different faults.
 
+## A lane for reverts
+
+Enums, reverts of rewrites and `anabranch restart` had met no outside fault. A rewrite holds every older branch that has rows or edits in its table, and rebases the others,
+which the cycles' model does not expect of a table that is not its own. So the new lane runs no cycles, and `everyday` stayed as it was, to be comparable with its earlier runs.
+
+No writer can know which schema its statement will meet. So it adds one to a price and never sets it, and names the value that merges rename as `DEFAULT`.
+Each row shows its edition, which gives the checker the unit and the names. A row is known by its number of birth, so that a dropped value must follow it to a new key.
+After a commit in doubt the writer moves to fresh keys, which keeps the model exact without a search.
+
 ## Telling whether work resumed
 
 Time cannot tell on a busy machine, and the builder's counter of rows counts a range again when it finds it finished. So the
@@ -127,6 +142,19 @@ checker looks at the disk: which of the files that a copy ends with were born be
 product wrongly. Java's file key holds the device, which can change when an image is mounted again, so files are now known by inode
 and birth time. And asking how many finished files survive fails when a new primary key sorts them into others, so the question
 is now asked of the final files.
+
+Since reverts and late replicas, the faults `resume after power loss at build.*` can blame the product wrongly again. In each case below the logs show that the struck
+build resumed: it loaded in about a second or less, against 3 to 13 s from the start. The remedies were tried, but **are not in the checker yet**: a changed
+test needs a second reader.
+
+| Flaw | Seen | Remedy |
+| --- | --- | --- |
+| It aims as a merge ends, and so can strike the old table that is built for a revert. It then measures the next merge's files. | 0 of 334 MB kept, twice | Aim as a merge is applied, and only if no production disk has a build's files |
+| It measures once every node has recovered. Slow branch followers made that four merges later. | 0 of 666 MB | Measure as the merge ends, and time the recovery beside it |
+| After a new key, the revert's table counts as work done again | 332 of 584 MB, a narrow pass | Strike a merge that keeps its keys |
+
+Waiting until production was `settled` did not work: with a merge every 50 s it never was, in four minutes. Its builds had ended in between, which leaves
+the purge of dropped values as the likely cause.
 
 ## Power loss on one machine
 

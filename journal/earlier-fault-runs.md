@@ -2,6 +2,63 @@
 
 [The guarantees](../docs/guarantees.md#results) give the newest run. These came before it, on other code.
 
+## While the lane for reverts was tried
+
+Each ran alone on a virtual machine of 8 cores. No rule on data or errors was broken.
+
+| Product | Lane | Faults | Rules broken |
+| --- | --- | --- | --- |
+| `89755ba2` | `plain`, overloads | 6 | None |
+| `89755ba2` | `reverts`, with small `COPY`s | 22 | 2 of 62,536 writes over 300 ms, up to 349. Rolling restarts held one for 124, 176 and 255 ms. |
+| `4540f384` | `reverts`, seed 2 | 9 | 7 of 37,499 over 300 ms, up to 440 |
+| `1564393a` | `reverts`, seed 3 | 9 | 8 of 34,751 over 300 ms, up to 407. A rolling restart held one for 448 ms. |
+| `89755ba2` to `4540f384` | `large`, resumed copies | 9 | `WORK_RESUMES` four times: once [in the product](bugs-found-by-faults.md#in-the-product), and three times [by the checker's fault](bugs-found-by-faults.md#telling-whether-work-resumed) |
+
+The slow writes that were looked at came during a large commit, with 1 to 12% of the cores idle and 18 to 54 threads ready to run. Those of the
+rolling restarts that were looked at met no handover.
+
+## 109 faults
+
+Six lanes ran on `26137f56`, and `everyday` again on `9fec602f`, which changes only `branch wait` and `anabranch restart` for a user. Under these 109 faults no write
+was lost, no row was wrong and no client got a forbidden error. **Three rules were broken: branch followers fell behind for over four minutes, 8 writes took over 300 ms,
+and three of five clean restarts held a write for over 100 ms.**
+
+| Lane | Shards | Faults | Acknowledged writes | Merges | Rules broken |
+| --- | --- | --- | --- | --- | --- |
+| `everyday`, on `9fec602f` | 2 | 21 | 54,469 | 6 | None |
+| `everyday` | 2 | 25 | 61,236 | 9 | **`NO_WRITE_BLOCKED`**, **`RESTART_IS_BRIEF`** |
+| `uneven` | 2 | 18 | 87,928 | 14 | None |
+| `tls` | 2 | 15 | 63,332 | 7 | None |
+| `bulk` | 2 | 22 | 48,609 | 4 | **`NO_WRITE_BLOCKED`**, **`RESTART_IS_BRIEF`** |
+| `peak`, at 834 writes/s a shard | 2 | 6 | 247,272 | 2 | **`RESTART_IS_BRIEF`** |
+| `large` | 1 | 2 | 89,391 | 8 | **`RECOVERS`**, which ended the lane |
+
+The two `everyday` runs also made 78 merges of side tables, 42 reverts, 14 pauses, 53,863 writes to side tables and 78,083 to the hot row.
+`bulk` also made 127 large commits, 1,300 reads of their table, 5,719 sums, 39 schema changes with rows and 42 resets.
+
+| Longest statement of a write | With no fault in production | Loss of a production leader | Clean restart of a production leader | Longest block that a merge reported |
+| --- | --- | --- | --- | --- |
+| Goal | 300 ms | 1 s | 100 ms | 300 ms |
+| `everyday`, on `9fec602f` | 204 ms, of 27,736 | 470 ms | 96 ms | 13 ms |
+| `everyday` | **355 ms**, of 32,930 | 381 ms | **102 ms** | 20 ms |
+| `uneven` | 226 ms, of 68,823 | 432 ms | | 27 ms |
+| `tls` | 154 ms, of 46,947 | | 63 ms | 43 ms |
+| `bulk` | **421 ms**, of 24,463 | 438 ms | **175 ms** | 28 ms |
+| `peak` | 229 ms, of 163,070 | 407 and 556 ms | **115 ms** | 19 ms |
+| `large` | 263 ms, of 21,442 | | | 12 ms |
+
+| Miss | What happened |
+| --- | --- |
+| **Two branch followers did not catch up in 4 minutes** | A migration of 330 MB came about every 40 s. A follower applies nothing while it waits for a build, and its builds took up to 62 s, against 2 to 15 s on the leader. `status` showed both as down. Branches answered and merges went on. |
+| **8 writes took over 300 ms**: 7 in `bulk` and 1 in `everyday` | These lanes ran at a load of about 30 on 8 cores. The cause was not traced. |
+| **Clean restarts held writes for 102, 115 and 175 ms** | The same, and `peak` had 8 of its 16 cores. |
+
+Each lane ran once on a commit, with seed 1, alone on a virtual machine of 8 EPYC cores, with its disk images in memory. The median write with no fault took 5 to 13 ms.
+
+**These runs are short.** They played a small part of the list of faults, with no overload and no resumed copy, so `OVERLOAD_REFUSED_CLEARLY` and
+`WORK_RESUMES` had nothing to judge. No run used separate machines. The two `everyday` runs played the same faults, so the second does not show that the
+first one's misses are fixed.
+
 ## While commits were acknowledged at their votes
 
 | Product | Lane | Faults | Rules broken |
