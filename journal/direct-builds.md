@@ -29,6 +29,18 @@ A source of over 512 MB is now read, written and read back directly. So verifica
 new table starts cold. Each file's index and filter therefore still go through the cache, and a cold row costs one read, about 80 µs there. In the 10 s after the swap the p99 was 0.6 to 1.3 times idle, against
 0.96 before. A slower disk would feel it more, and would also have to read a source that the cache held. That was not measured.
 
+## Smaller builds write directly too
+
+Through the cache, each piece of a growing file is synced, which commits the file system's journal beside the Raft log's syncs. These are single runs on one machine, with the read-back direct as well.
+
+| 10 million rows | Through the cache | Direct |
+| --- | --- | --- |
+| One replica on 8 cores: the merge's builders, µs a row | 1.40 | 1.19 |
+| Three replicas: the merge's p99, ms; the cached runs had busier machines | 32 and 23 | 8.4 |
+| 48 shards on 32 cores: the cycle, s; the host took four times as much from the first | 40 | 13 |
+
+So every build now writes directly. A source of up to 512 MB is still read, and read back, through the cache, which leaves the new table warm. That mix was not timed apart. The goal of 0.9 µs a row is **missed**.
+
 ## The other changes
 
 | Change | Before | After |

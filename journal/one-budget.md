@@ -81,6 +81,38 @@ Separate allowances for processor and disk were not built. A slow disk shows in 
 The floor of awaited work now rises by half of what is taken, which is 0.55 to 0.65 processors there. Half is a guess: the writes need the rest, and a host may take more from a machine that asks for more. It was
 tried only in the model. Taking finished files from a peer would end such a wait outright, and was not built.
 
+## Short builds on a large machine
+
+Four shards of 10 million rows in all, at 1,000 writes/s, with both clusters on 8 cores. Every grant was traced. These are single runs, on hosts that differed, and the first four ran in pairs on one disk.
+
+| Grant | Replicas | Branch, s | Alter | Merge | Its p99, ms | Idle p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The budget as it was | 1 | 5.1 | 5.7 | 6.7 | 8.3 | 7.2 |
+| Fixed at 6 processors | 1 | 2.6 | 3.7 | 3.2 | 7.6 | 5.6 |
+| The budget as it was | 3 | 4.9 | 9.2 | 19.7 | 32 | 4.4 |
+| Fixed at 3 for each node | 3 | 2.9 | 10.5 | 11.4 | 39 | 7.9 |
+| The climb, until the first slow writes | 1 | 7.7 | 6.6 | 5.9 | 7.4 | 3.5 |
+
+With one replica, resting halved the speed and gained writes nothing. The allowance grew by 6% a step, so the build ended as it reached the idle cores. And the branch node
+spent what its `ALTER` had earned on a compaction: 9 core-seconds of the merge. Three changes followed.
+
+- **The climb.** While over two processors are idle, awaited work takes 15% of the rest in each step. A machine of two never climbs. At 25% it overshot in the model.
+- **It outlasts a few slow writes**, 15% of one step's. At 25%, 48 shards missed their p99 in the model on 20 seeds of 30, and at 15% on 3.
+- **A branch node's lesser work gives way** to a production neighbour's awaited work. That compaction fell to 3 core-seconds.
+
+**They did not close the gap.** [Merges](../docs/performance.md) then took 9.2, 5.5 and 4.1 s, and the first branch still 5 to 6. Those runs were not traced. In the earlier ones a commit's usual p99 was 2 ms,
+so one of 3 ms counted as slow, and a flush or the compiler causes 2% of those at any grant.
+
+| Not taken | Why |
+| --- | --- |
+| A slack of 2.5 to 4 ms while processors are idle | In the model it missed a quota more often, and a threefold slowdown. It was not timed on a real machine, and is the next to try |
+| A queued task goes by its present priority, so that a leader's builds go last | With three replicas nearly every copy was still built, and the lead moved four times. A third replica stays awaited after a majority has built |
+
+With three replicas, the builds take 36 to 40 core-seconds and writes leave about 5.5 cores. Twice pg_repack's speed is 6.4 s, so it needs the third build put off and a full machine.
+
+With each node on two cores of its own, 3 shards and 6 million rows, one production and one branch node lost two thirds of their time from 8 s before the cycle. The cycle took 43.4 s against 36.2, or 1.20 times, in one pair of runs before direct writes.
+The lead left the slow production node within 3 s. The slow branch node kept its shard's build, which took the `ALTER` from 13 s to 18.
+
 ## What is left
 
 Together, the target of 1.25 times is **not met**, and the budget trades much speed for what it gains. These two runs had the same builder.
@@ -105,5 +137,5 @@ gets at least a tenth of the machine, and other work less. That was measured onl
 
 The last row gained no speed, and doubled the p99 in the model, so it was dropped. The runs' hosts differed, as the idle column shows.
 
-A real quota and 48 shards were tried only in the model. Builds give the kernel no advice about the page cache, and no served table larger than memory was measured: nodes with `memory = "512MB"` were killed in a
-control group of 600 MB during the load, at about 10 million of 50 million rows.
+A real quota was tried only in the model. The latency of a served table larger than memory is not measured. Nodes with `memory = "512MB"` now load 52 million rows (2.9 GB), branch, alter and build half of a merge
+in control groups of 600 MB without being killed. That run was then stopped, and the groups did not count what the nodes had taken at their start.
