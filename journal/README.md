@@ -122,4 +122,4 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [twelve-shards](twelve-shards.md) | The shorter cycle on twelve shards |
 | [runs-at-scale-before](runs-at-scale-before.md) | The first release's figures on many machines |
 | [settling](settling.md) | Why settling took half a minute more |
-| [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120 |
+| [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |

@@ -3,7 +3,7 @@
 ## The problem
 
 Twelve shards took 118 and 121 s after [the direct builds](direct-builds.md). The 48 shards of [the docs](../docs/scale.md) took 292 s. Most shards were as quick as at twelve: had each phase ended with
-its 44th shard, the alter would have taken 36 s and the merge under 51. With four times the machines, something rare happens in every phase, and the cycle waits for it. The table says which causes have been mended since.
+its 44th shard, the alter would have taken 36 s and the merge under 51. With four times the machines, something rare happens in every phase, and the cycle waits for it. The run was of `301eb0d5`. [What has changed since](#what-has-changed-since) has run only on twelve shards.
 
 | Phase | Cause | How we know | What might mend it |
 | --- | --- | --- | --- |
@@ -28,8 +28,28 @@ A cut needs every shard within 100 ms, so the branch could not start for two min
 The whole sequence ran first on twelve shards, on one load of data, while the code changed under it. Every node was killed and started with newer code five times, and seven machines were destroyed or taken away.
 All 384,377,531 rows were right at the end. It found [two faults in replacing a slow leader](placing-leaders.md#a-machine-that-is-slow-in-short-pieces), and [a priority inversion](direct-builds.md#wrong-guesses-and-what-was-not-taken).
 
-It also showed work that we did not trace. After a merge that could be reverted had lost that chance, and a column had been added and reverted, the replicas that we looked at compacted at half a core for the five minutes that we watched. A cycle
+It also showed work that we [traced only later](compactions.md#a-purge-rewrote-the-table-for-each-piece). After a merge that could be reverted had lost that chance, and a column had been added and reverted, the replicas that we looked at compacted at half a core for the five minutes that we watched. A cycle
 at those shards' share of the peak then took 276 s.
+
+## What has changed since
+
+| Cause | Change | On twelve shards, at `4f3657ca` |
+| --- | --- | --- |
+| Lost elections | [A first copy stays on its machine](placing-leaders.md#a-first-copy-stays-on-its-machine) | On cold nodes each machine copied and built one shard. Two in 48 may well be none in twelve, so that proves little |
+| Stolen machines | [The floor follows the host](one-budget.md#a-host-that-takes-the-processors) | Not shown, since no such machine held up a merge |
+| Compactions | [They pay for their processor](compactions.md) | After the swap leaders compacted at 0.13 to 0.36 cores, least on the fullest machine. The p99 was still 1.6 times idle |
+
+[That run](../docs/scale.md#twelve-shards-at-4f3657ca) took 145 s, where twelve shards had taken 118 and 121. Its machines were others, and no old code ran on them, so how much is theirs is not known. These remain.
+
+| Miss | What we saw | What might mend it |
+| --- | --- | --- |
+| Alter | Ten branch leaders built in 21 to 35 s, and two in 41 and 43 | Let a quicker peer fill in and build beside a slow leader |
+| Slow writes | Shard 5's lead went to the follower that had built first. As a leader it used 1.2 of its 2 cores beside compactions, and its shard's loop two to four times what others did. It stalled with nothing to compact too. Timers were not late enough to move the lead | Return the lead once the old leader has built. Why that loop was so dear was not traced |
+| The idle p99 | Transfers are 5% of the writes and take two rounds again. Their p99 was 58 ms, against 39 at full size with one round | |
+| Alter with 25 branches | Each machine also built another branch's copy of the table, for three shards, and some leads moved to whoever had less work | Not tried |
+| The first small merge | A swap of production's waits on the branch cluster until [a majority has the seed](one-copy.md#when-every-copy-is-lost). We take that for its 27 s | Not tried |
+
+After a shard's only copy was lost, its stalled leader twice began a handover to the wiped replica, which was preferred and lacked as much. Neither took place, and the shard had nothing to serve meanwhile.
 
 ## Wrong guesses
 
