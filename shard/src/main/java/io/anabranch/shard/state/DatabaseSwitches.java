@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record DatabaseSwitches(long newest, List<SwitchRecord> records, History history) {
   static final DatabaseSwitches NONE =
-      new DatabaseSwitches(-1, List.of(), new History(-1, null, Map.of()));
+      new DatabaseSwitches(-1, List.of(), new History(-1, null, Map.of(), TableVersions.NONE));
 
   /**
    * What outlasts the switches.
@@ -26,7 +26,11 @@ public record DatabaseSwitches(long newest, List<SwitchRecord> records, History 
    * @param plan its plan, from the version that it left, for transactions that were saved before it
    * @param rewrittenAt the schema version that last rewrote each table's values
    */
-  public record History(long switchId, @Nullable SwitchPlan plan, Map<TableId, Long> rewrittenAt) {}
+  public record History(
+      long switchId,
+      @Nullable SwitchPlan plan,
+      Map<TableId, Long> rewrittenAt,
+      TableVersions versions) {}
 
   /** Returns a switch's record, which is UNKNOWN for as long as the switch may still begin. */
   public SwitchRecord get(long switchId) {

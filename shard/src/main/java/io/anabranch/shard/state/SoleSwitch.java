@@ -49,6 +49,12 @@ record SoleSwitch(
     return new DatabaseSwitches(
         switchId,
         records,
-        new DatabaseSwitches.History(history.switchId(), history.plan(), history.rewrittenAt()));
+        new DatabaseSwitches.History(
+            history.switchId(),
+            history.plan(),
+            history.rewrittenAt(),
+            history.plan() == null
+                ? TableVersions.NONE
+                : TableVersions.NONE.after(history.plan())));
   }
 }

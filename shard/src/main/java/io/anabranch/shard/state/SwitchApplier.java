@@ -145,7 +145,10 @@ final class SwitchApplier {
     return all.with(present.swapped(swap.longestBlockMicros(), position))
         .with(
             new History(
-                swap.switchId(), plan, rewrittenAfter(all.history(), plan, swap.database())));
+                swap.switchId(),
+                plan,
+                rewrittenAfter(all.history(), plan, swap.database()),
+                all.history().versions().after(plan)));
   }
 
   private Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan, DatabaseId id) {

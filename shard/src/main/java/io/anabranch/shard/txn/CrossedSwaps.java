@@ -13,6 +13,7 @@ import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import java.util.HashMap;
@@ -45,17 +46,12 @@ public final class CrossedSwaps {
   /** The swaps that altered tables between two versions of a database, by the version they left. */
   private static final class Recent {
     final NavigableMap<Long, Translation> swaps = new TreeMap<>();
-    final Map<TableId, Long> changedAt = new HashMap<>();
     long since;
     long through;
-
-    /** Any table may have changed up to this version. */
-    long allChangedAt;
 
     Recent(long version) {
       since = version;
       through = version;
-      allChangedAt = version;
     }
   }
 
@@ -95,9 +91,11 @@ public final class CrossedSwaps {
   }
 
   private boolean isUnchanged(DatabaseId database, TableId table, long sinceVersion) {
-    Recent known = catchUp(database);
-    return Math.max(known.allChangedAt, known.changedAt.getOrDefault(table, 0L)) <= sinceVersion
-        && term.database(database).schema().findTable(table).isPresent();
+    DatabaseSwitches.History history = term.state().switchesOf(database).history();
+    Schema schema = term.database(database).schema();
+    long changedAt =
+        history.plan() == null ? schema.version() : history.versions().lastChangeOf(table);
+    return changedAt <= sinceVersion && schema.findTable(table).isPresent();
   }
 
   /**
@@ -171,16 +169,6 @@ public final class CrossedSwaps {
         known.swaps.put(known.through, new Translation(last.change()));
       }
       known.through++;
-      for (TableChange table : last.change().tables()) {
-        if (table instanceof TableChange.Dropped) {
-          known.changedAt.remove(table.id());
-        } else {
-          known.changedAt.put(table.id(), known.through);
-        }
-      }
-      if (last.resets() || !last.change().types().isEmpty()) {
-        known.allChangedAt = known.through;
-      }
     }
     if (known.swaps.size() > SWAPS_KEPT) {
       known.since = known.swaps.pollFirstEntry().getKey() + 1;

@@ -150,6 +150,27 @@ class SessionsAcrossSwapsTest {
   }
 
   @Test
+  void aCopyCarriesOnAcrossSwapsOfOtherTablesAndANewLeader() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(connection, "CREATE TABLE untouched (k int PRIMARY KEY)");
+      var copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY untouched FROM STDIN");
+      cluster.execute(
+          PRODUCTION,
+          "CREATE TABLE first_other (k int PRIMARY KEY)",
+          "CREATE TABLE second_other (k int PRIMARY KEY)");
+      cluster.kill(cluster.leader(PRODUCTION, 0));
+      cluster.up();
+      for (int k = 1; k <= 100; k++) {
+        byte[] line = (k + "\n").getBytes(StandardCharsets.UTF_8);
+        copy.writeToCopy(line, 0, line.length);
+      }
+      assertThat(copy.endCopy()).isEqualTo(100);
+      assertThat(Sql.query(connection, "SELECT count(*) FROM untouched")).containsExactly("100");
+    }
+  }
+
+  @Test
   void aBranchsGeneratedKeysAvoidProductionsLaterOnes() throws Exception {
     cluster.execute(
         PRODUCTION,
