@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Opens, approves, applies, pauses and cancels merges. Repeating any of these has no second effect.
  */
 final class MergeCommands {
-  private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(4);
+  private static final int TRIES_BESIDE_REBASES = 3;
   private static final Duration PAUSE_PATIENCE = Duration.ofSeconds(3);
 
   private final Leader leader;
@@ -178,50 +179,66 @@ final class MergeCommands {
   }
 
   void apply(Caller caller, String name, Messages.Apply request) {
+    // An automatic rebase can begin between the wait and the decision.
+    for (int tries = 0; tries < TRIES_BESIDE_REBASES; tries++) {
+      term.awaitUntil(state -> !isFollowing(state, Guards.branch(state, name)), FOLLOW_PATIENCE);
+      refreshReview(name);
+      if (term.decide(draft -> tryApply(draft, caller, name, request))) {
+        return;
+      }
+    }
+    throw beingChanged(name);
+  }
+
+  /** Returns false, for another try, while the branch is being rebased automatically. */
+  private boolean tryApply(Draft draft, Caller caller, String name, Messages.Apply request) {
     boolean postponeSwap = request.postponeSwap();
-    term.awaitUntil(state -> !isFollowing(state, Guards.branch(state, name)), FOLLOW_PATIENCE);
-    refreshReview(name);
-    term.update(draft -> {
-      Branch branch = Guards.branch(draft.state(), name);
-      if (isMerged(draft.state(), branch)) {
-        return;
-      }
-      Merge merge = openMerge(draft.state(), branch);
-      requireSteward(caller, branch, merge, "apply");
-      if (merge.state() == State.REQUESTED) {
-        throw Guards.refused(
-            "the merge of "
-                + name
-                + " is not approved; an approver must run: anabranch merge approve "
-                + name);
-      }
-      RevertCommands.keep(draft, merge, request.keepSeconds());
-      if (merge.isUnderWay()) {
-        // To apply a ready merge without postponing it is to swap it.
-        boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;
-        carryOn(draft, caller, merge, postponeSwap, swaps ? "merge.swap" : "merge.apply");
-        return;
-      }
-      // A rebase that nobody asked for is called off by the merge, unless it has begun.
-      if (isFollowing(draft.state(), branch)
-          || draft.state().queue(branch.id()).stream()
-              .map(Task::command)
-              .anyMatch(command ->
-                  command instanceof Task.SwitchCommand && !(command instanceof Task.Follow))) {
-        throw Guards.refused("the schema of branch " + name + " is being changed");
-      }
-      draft.put(merge.applied(new Act(caller.name(), draft.now()), postponeSwap));
-      Guards.enqueue(
-          draft,
-          new Task(
-              merge.taskId(),
-              DatabaseId.PRODUCTION,
-              CatalogState.PRODUCTION_NAME,
-              caller.name(),
-              new Task.RunMerge(merge.id()),
-              false));
-      draft.audit(caller.name(), "merge.apply", name, postponeSwap ? "swap postponed" : "");
-    });
+    Branch branch = Guards.branch(draft.state(), name);
+    if (isMerged(draft.state(), branch)) {
+      return true;
+    }
+    Merge merge = openMerge(draft.state(), branch);
+    requireSteward(caller, branch, merge, "apply");
+    if (merge.state() == State.REQUESTED) {
+      throw Guards.refused(
+          "the merge of "
+              + name
+              + " is not approved; an approver must run: anabranch merge approve "
+              + name);
+    }
+    // A rebase that nobody asked for is called off by the merge, unless it has begun.
+    if (!merge.isUnderWay() && isFollowing(draft.state(), branch)) {
+      return false;
+    }
+    RevertCommands.keep(draft, merge, request.keepSeconds());
+    if (merge.isUnderWay()) {
+      // To apply a ready merge without postponing it is to swap it.
+      boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;
+      carryOn(draft, caller, merge, postponeSwap, swaps ? "merge.swap" : "merge.apply");
+      return true;
+    }
+    if (draft.state().queue(branch.id()).stream()
+        .map(Task::command)
+        .anyMatch(command ->
+            command instanceof Task.SwitchCommand && !(command instanceof Task.Follow))) {
+      throw beingChanged(name);
+    }
+    draft.put(merge.applied(new Act(caller.name(), draft.now()), postponeSwap));
+    Guards.enqueue(
+        draft,
+        new Task(
+            merge.taskId(),
+            DatabaseId.PRODUCTION,
+            CatalogState.PRODUCTION_NAME,
+            caller.name(),
+            new Task.RunMerge(merge.id()),
+            false));
+    draft.audit(caller.name(), "merge.apply", name, postponeSwap ? "swap postponed" : "");
+    return true;
+  }
+
+  private static RuntimeException beingChanged(String name) {
+    return Guards.refused("the schema of branch " + name + " is being changed");
   }
 
   /**
