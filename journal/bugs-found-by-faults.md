@@ -45,8 +45,8 @@ so each row shows its schema, and prepared statements keep one shape across swap
 | Commands took 3 to 20 s longer, and a healthy catalog node did not answer `status` for 4 minutes | None: the `tls` lane on a machine with a name server, which its nodes could not reach | The JDK's HTTPS server looks up each client's name before the handshake. We first blamed starved processors, until the delays proved to come in steps of 3 s. The machines of other runs had no name server. | Reverse look-ups are switched off. The same 17 faults then took 5 minutes, not 13. |
 | Two branch followers stayed behind for over 4 minutes | None: a migration of 330 MB every 40 s | They applied nothing while they built, at low priority | [Their lag is bounded](bounded-lag.md) |
 | A whole seed of 666 MB was thrown away and copied again | Power loss on the branch cluster once the copy was complete | While the files were checked again, the copy reported no bytes. The trial of lenders read that as 0 MB/s, so any rival won. An earlier run passed only because the check ended within the trial. | A folder that is whole counts as held |
-| A `COPY` into a table that no merge touched failed with `40001` | None: two other tables swapped, and the lead moved for balance, within its 3 s | `CrossedSwaps` belongs to the leader's term, and the replicated state keeps only the last swap | **Open.** The state could keep the version at which each table last changed. |
-| `merge apply` exited 3 | None: another merge's rewrite had just begun to rebase the branch | The command calls off such a rebase only if it has not begun, and otherwise refuses | **Open.** It could wait for the rebase. |
+| A `COPY` into a table that no merge touched failed with `40001` | None: two other tables swapped, and the lead moved for balance, within its 3 s | `CrossedSwaps` belongs to the leader's term, and the replicated state keeps only the last swap | The state keeps the version at which each table last changed |
+| `merge apply` exited 3 | None: another merge's rewrite had just begun to rebase the branch | The command waited for such a rebase, but one could begin between its wait and its decision | It waits again, up to three times |
 
 None of these lost a write or gave a wrong row. Two came from the step after recovery, when leaders move back, which no
 test of a single failover reaches. Most of the later ones showed in the first runs of a new kind of check, after more than 600
