@@ -145,10 +145,14 @@ class LostSeedTest {
     }
   }
 
-  private static void deleteCheckpoints() throws IOException {
+  /** A node may be deleting one of them too, which makes a try fail over a missing file. */
+  private static void deleteCheckpoints() {
     for (NodeStatus node : cluster.nodes()) {
       if (node.cluster().equals("production") && !node.shards().isEmpty()) {
-        DurableFiles.delete(node.dataDir().resolve("shard-0/role/lent"));
+        await()
+            .pollDelay(Duration.ZERO)
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .untilAsserted(() -> DurableFiles.delete(node.dataDir().resolve("shard-0/role/lent")));
       }
     }
   }
