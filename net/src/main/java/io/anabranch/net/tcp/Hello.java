@@ -9,5 +9,5 @@ import io.anabranch.net.Lane;
  * @param port where the connecting node itself listens
  */
 record Hello(long layout, Lane lane, String host, int port) {
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 }
