@@ -13,11 +13,12 @@ import java.util.stream.Stream;
 
 /**
  * Has a released version encode samples of all that it stores, for ReleasedBytesTest. Together they
- * hold every record, subtype and enum constant that a stored type can reach.
+ * hold every record, subtype and enum constant that a stored type can reach. The list names the types
+ * of the newest release.
  *
  * <pre>
  * java -cp "RELEASED/target/builds/current/*" scripts/ReleasedBytes.java \
- *   > system-tests/src/test/resources/released/bytes.jsonl
+ *   > system-tests/src/test/resources/released/VERSION/bytes.jsonl
  * </pre>
  */
 class ReleasedBytes {
@@ -33,7 +34,9 @@ class ReleasedBytes {
       protocol.sql.TransactionId protocol.sql.TransactionId$Slot
       shard.state.Prepared shard.state.Receipt shard.state.SavedTransaction shard.state.ShardCommand
       shard.state.ShardState$CounterKey shard.state.ShardState$Decision shard.state.ShardState$Marker
-      shard.state.ShardState$Only shard.state.SwitchRecord
+      shard.state.ShardState$Only shard.state.SoleSwitch shard.state.DatabaseSwitches
+      shard.staging.StagedWrites shard.staging.RowVersion store.rocks.Space store.rocks.UndoLog$Earlier
+      branching.mirror.MirrorData$Parts branching.mirror.Adoption branching.mirror.LostRows
       branching.log.LogEvent branching.log.LogTail branching.mirror.BranchEntry
       branching.mirror.MirrorCommand branching.mirror.MirrorData$FeedPosition
       branching.mirror.MirrorState branching.production.LogTrimmer$Trim
@@ -147,8 +150,9 @@ class ReleasedBytes {
       for (int i = 0; i < fields.length; i++) {
         boolean nullable = fields[i].getAnnotatedType().getAnnotations().length > 0;
         boolean known = shown.contains(type) || before.contains(type);
-        boolean dull = known && (depth > 12 || unshown(fields[i].getGenericType()).isEmpty());
-        values[i] = nullable && dull ? null : sample(fields[i].getGenericType(), depth + 1);
+        boolean dull = tries == 0 && known && (depth > 12 || unshown(fields[i].getGenericType()).isEmpty());
+        boolean leftOut = dull || (tries > 0 && random.nextBoolean());
+        values[i] = nullable && leftOut ? null : sample(fields[i].getGenericType(), depth + 1);
       }
       try {
         return constructor.newInstance(values);

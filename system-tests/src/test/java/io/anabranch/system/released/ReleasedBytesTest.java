@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.reflect.ClassPath;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Wire;
-import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Holds every stored type to the bytes that the released version wrote, which
+ * Holds every stored type to the bytes that the released versions wrote, which
  * scripts/ReleasedBytes.java samples. Each must decode to the same value and encode to the same
  * bytes. A new subtype, a new nullable field at the end and a new name all pass, but a name that is
  * still in use must keep its meaning.
@@ -35,15 +37,18 @@ class ReleasedBytesTest {
         ClassPath.from(getClass().getClassLoader()).getAllClasses().stream()
             .filter(type -> type.getName().startsWith("io.anabranch."))
             .toList();
-    return new ObjectMapper()
-            .readerFor(JsonNode.class)
-            .<JsonNode>readValues(new File("src/test/resources/released/bytes.jsonl"))
-            .readAll()
-            .stream()
-            .map(sample -> {
-              String type = sample.get("type").asText();
-              return DynamicTest.dynamicTest(type, () -> check(find(classes, type), sample));
-            });
+    List<JsonNode> samples = new ArrayList<>();
+    for (Path release : Folders.list(Path.of("src/test/resources/released"))) {
+      new ObjectMapper()
+          .readerFor(JsonNode.class)
+          .<JsonNode>readValues(release.resolve("bytes.jsonl").toFile())
+          .readAll(samples);
+    }
+    return samples.stream()
+        .map(sample -> {
+          String type = sample.get("type").asText();
+          return DynamicTest.dynamicTest(type, () -> check(find(classes, type), sample));
+        });
   }
 
   /** A type may have moved within its module. */

@@ -20,10 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens folders that the released version wrote, checks every row, and carries on their work. */
+/** Opens folders that the released versions wrote, checks every row, and carries on their work. */
 class ReleasedFolderTest {
   @ParameterizedTest
-  @ValueSource(strings = {"stopped", "killed"})
+  @ValueSource(strings = {"0.1.0/stopped", "0.1.0/killed", "0.2.0/stopped", "0.2.0/killed"})
   void opensWholeAndCarriesOn(String name) throws Exception {
     try (var folder = ReleasedFolder.unpack(name)) {
       TestCluster cluster = folder.cluster();
@@ -55,10 +55,32 @@ class ReleasedFolderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.2.0/revertible_stopped", "0.2.0/revertible_killed"})
+  void itsMergesCanStillBeReverted(String name) throws Exception {
+    try (var folder = ReleasedFolder.unpack(name)) {
+      TestCluster cluster = folder.cluster();
+      cluster.up();
+      folder.assertEveryRow();
+      cluster.ok("branch", "verify", "own");
+
+      cluster.ok("merge", "revert", "cents");
+      assertThat(
+              cluster.query(PRODUCTION, "SELECT * FROM prices WHERE id IN (1, 2, 51) ORDER BY 1"))
+          .containsExactly("1|7|note 1", "2|2|note 2", "51|51|none");
+
+      cluster.ok("merge", "revert", "rekeyed");
+      folder.assertRows(PRODUCTION, "stops", PRODUCTION);
+      cluster.ok("branch", "wait", "own");
+      folder.assertRows("own", "stops", "own");
+      cluster.ok("branch", "verify", "own");
+    }
+  }
+
   /** That version's seeds held all of production's records. */
   @Test
   void aSeedThatWasUnderWayEndsAndLeavesNoVerifierOfProduction() throws Exception {
-    try (var folder = ReleasedFolder.unpack("seeding")) {
+    try (var folder = ReleasedFolder.unpack("0.1.0/seeding")) {
       TestCluster cluster = folder.cluster();
       Path seeds = cluster.folder().resolve("data/branch-1/shard-0/role/seeds");
       assertThat(seeds).isNotEmptyDirectory();
@@ -74,7 +96,7 @@ class ReleasedFolderTest {
 
   @Test
   void aCommitThatKilledThatVersionAtEveryStartIsAppliedWhole() throws Exception {
-    try (var folder = ReleasedFolder.unpack("crashing")) {
+    try (var folder = ReleasedFolder.unpack("0.1.0/crashing")) {
       TestCluster cluster = folder.cluster();
       cluster.up();
       assertThat(
