@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the same transactions, alone and against each other, here and in PostgreSQL. */
 class TransactionsMatchPostgresTest {
@@ -100,6 +101,12 @@ class TransactionsMatchPostgresTest {
         "1 UPDATE t SET id = 7 WHERE v = 10; 1 UPDATE t SET id = 1 WHERE v = 20; 1 UPDATE t SET id = 2 WHERE v = 10; 2& SELECT id, v FROM t WHERE k = 1 ORDER BY id FOR UPDATE; 1 COMMIT; 2&",
         "1 UPDATE t SET v = 11 WHERE v = 10; 1 UPDATE t SET id = 0 WHERE v = 20; 1 INSERT INTO t VALUES (1, 2, 9, 9); 2& DELETE FROM t WHERE k = 1; 1 COMMIT; 2&",
         "1 UPDATE t SET id = 7 WHERE v = 10; 2& SELECT id FROM t WHERE v < 50 ORDER BY v LIMIT 2 FOR UPDATE; 1 COMMIT; 2&",
+        "1 DELETE FROM t WHERE k = 1; 1 INSERT INTO t SELECT 1, n, n, n * 10 FROM generate_series(1, 4) n; 2& DELETE FROM t WHERE k = 1; 1 COMMIT; 2&",
+        "1 DELETE FROM t WHERE v = 10; 1 INSERT INTO t VALUES (1, 1, 1, 10), (4, 9, 9, 9); 2& UPDATE t SET v = 0; 1 COMMIT; 2&",
+        "1 UPDATE t SET v = 0 WHERE v = 20; 1 INSERT INTO t VALUES (1, 0, 8, 8), (1, 3, 9, 9); 2& DELETE FROM t WHERE k = 1 AND id IN (0, 2, 3) RETURNING id; 1 COMMIT; 2&",
+        "1 UPDATE t SET id = 3 WHERE v = 20; 1 UPDATE t SET id = 2 WHERE v = 10; 2& SELECT id, v FROM t ORDER BY v LIMIT 10 FOR UPDATE; 1 COMMIT; 2&",
+        "1 UPDATE t SET v = 51 WHERE k = 4; 1 INSERT INTO t VALUES (1, 9, 9, 51); 2& DELETE FROM t WHERE k = 1 AND v <> (SELECT v FROM t WHERE k = 4 FOR UPDATE) - 1; 1 COMMIT; 2&",
+        "1 INSERT INTO t VALUES (1, 1, 5, 5) ON CONFLICT (k, id) DO UPDATE SET v = 0 WHERE false; 1 UPDATE t SET v = 0 WHERE k = 1 AND id = 2; 2& UPDATE t SET v = 1 WHERE k = 1 AND id = 1; 1 COMMIT; 2&",
         "1 UPDATE t SET k = k + 10; 2& UPDATE t SET v = v + 1; 1 COMMIT; 2&",
         "1 UPDATE t SET v = 0; 1 INSERT INTO t SELECT n, 9, 9, 9 FROM generate_series(1, 8) n; 2& DELETE FROM t; 1 COMMIT; 2&",
         "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",
@@ -157,6 +164,28 @@ class TransactionsMatchPostgresTest {
           }
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE t SET v = 0 WHERE random() < 0.5 RETURNING k",
+        "SELECT k FROM t WHERE random() < 0.5 FOR UPDATE",
+        "SELECT k FROM t WHERE random() < 0.5 ORDER BY v LIMIT 1000 FOR UPDATE",
+        "DELETE FROM t WHERE random() < 0.5 RETURNING k"
+      })
+  void aConditionIsTestedOnceOnARowThatNobodyChanges(String sql) throws Exception {
+    String table = "t" + TABLES.incrementAndGet();
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      create(connection, table);
+      outcome(
+          connection,
+          named("INSERT INTO t SELECT n, 9, 9, 9 FROM generate_series(6, 1000) n", table));
+
+      // The bounds are seven standard deviations from a half, and ten from a quarter.
+      assertThat(outcome(connection, named(sql, table)).chars().filter(c -> c == ' ').count())
+          .isBetween(390L, 610L);
     }
   }
 

@@ -7,8 +7,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** The reads of a statement that goes to the shards more than once, which must show one instant. */
-public record ReadSet(long schemaVersion, List<Access> reads) {
+/**
+ * The reads of a statement that goes to the shards more than once, which must show one instant.
+ *
+ * @param locks whether it locks the rows that one of them finds
+ */
+public record ReadSet(long schemaVersion, List<Access> reads, boolean locks) {
   /** Chooses the instant, among the shards that these reads can reach in this run. */
   ReadPoint choose(Execution execution) {
     var needed = new TreeSet<Integer>();
@@ -23,6 +27,9 @@ public record ReadSet(long schemaVersion, List<Access> reads) {
         needed.addAll(shards);
       }
     }
-    return execution.session().isolation().readPoint(schemaVersion, needed, mayReadAny, indexes);
+    return execution
+        .session()
+        .isolation()
+        .readPoint(schemaVersion, needed, mayReadAny, indexes, locks);
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.exec;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Schema;
@@ -7,6 +8,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import java.util.Arrays;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -81,10 +84,16 @@ public final class ShardStep {
   }
 
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
-    ReadPoint point = plan.operation().locks() ? null : execution.readPoint();
+    ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
     Result result = execution.session().work().execute(plan, arguments, point);
     execution.noteMisfits(result, table);
     return result;
+  }
+
+  /** Runs it on one key, whose row an earlier query of the statement has found on a shard. */
+  public Result runOnFound(Execution execution, int shard, Bytes key) {
+    Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
+    return run(execution, Map.of(shard, arguments(execution).withKeys(List.of(key)).begun(found)));
   }
 
   /** Returns the rows of all shards, each of which gives its own in this order. */

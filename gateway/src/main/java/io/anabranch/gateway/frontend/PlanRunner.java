@@ -137,17 +137,18 @@ final class PlanRunner {
                 .prefetched();
         execution.requireSchemaForLaterReads();
       }
-      if (alone && plan.effect() != Planned.Effect.READS) {
-        // Whatever can fail must fail before the commit, and the commit before any row is sent.
+      // Whatever can fail must fail before the commit, and the commit before any row is sent. A
+      // query locks all its rows before it sends one, since it may have to start again for any.
+      if (plan.effect() == Planned.Effect.LOCKS || (alone && reshaped && plan.writes())) {
         rows =
-            reshaped || !plan.writes()
-                ? Sorter.sort(
-                    execution,
-                    rows,
-                    ResultColumn.types(Objects.requireNonNull(columns)),
-                    RowOrder.NONE,
-                    Long.MAX_VALUE)
-                : rows;
+            Sorter.sort(
+                execution,
+                rows,
+                ResultColumn.types(Objects.requireNonNull(columns)),
+                RowOrder.NONE,
+                Long.MAX_VALUE);
+      }
+      if (alone && plan.effect() != Planned.Effect.READS) {
         work.commitRows();
       }
       rows =

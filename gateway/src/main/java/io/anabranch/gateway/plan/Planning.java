@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned. */
@@ -40,6 +41,9 @@ final class Planning {
 
   /** The accesses that read without locks, and whether one of them may run again or late. */
   final List<Access> plainReads = new ArrayList<>();
+
+  /** The accesses that find the rows which the statement locks or writes. */
+  final List<Access> lockingReads = new ArrayList<>();
 
   boolean readsAgainOrLate;
   int tableReads;
@@ -63,10 +67,11 @@ final class Planning {
 
   /** Returns the command, made to read as of one instant if it goes to the shards repeatedly. */
   Planned.Command atOneInstant(Planned.Command command) {
-    if (plainReads.size() < (readsAgainOrLate ? 1 : 2)) {
+    List<Access> all = Stream.concat(plainReads.stream(), lockingReads.stream()).toList();
+    if (all.size() < (readsAgainOrLate ? 1 : 2)) {
       return command;
     }
-    var reads = new ReadSet(schema.version(), List.copyOf(plainReads));
+    var reads = new ReadSet(schema.version(), all, !lockingReads.isEmpty());
     return execution -> {
       execution.expect(reads);
       return command.run(execution);

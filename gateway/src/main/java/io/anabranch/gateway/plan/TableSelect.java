@@ -21,10 +21,6 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.syntax.Query;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +30,7 @@ final class TableSelect {
   private static final long SHARD_SORT_ROWS = 10_000;
 
   private interface FirstRows {
-    /** Starts to read, and shows the listener the query that it sent. */
-    RowSource open(Execution execution, long count, Consumer<Result> started);
+    RowSource open(Execution execution, long count);
   }
 
   private final Planning planning;
@@ -69,35 +64,34 @@ final class TableSelect {
     if (wanted == null || locksTooMany) {
       planning.plainReads.add(access);
     }
+    if (wanted != null) {
+      planning.lockingReads.add(access);
+    }
     FirstRows rows =
         locksTooMany
             ? select.lockedInTurn(values, order, locking)
             : select.inOrder(values, order, locking);
     return execution -> {
       Paging.Page page = paging.page(execution);
-      return page.of(rows.open(execution, page.end(), _ -> {}));
+      return page.of(rows.open(execution, page.end()));
     };
   }
 
   private FirstRows inOrder(List<Expr> values, RowOrder order, Operation.Locking locking) {
     ShardStep scan = step(values, List.of(), locking);
     if (access.isOrdered()) {
-      return (execution, count, started) -> read(execution, scan, count, order, started);
+      return (execution, count) -> read(execution, scan, count, order);
     }
     planning.steps.add("Sort");
     ShardStep sorted = step(values, parts(values, order), locking);
     List<Type> types = values.stream().map(Expr::type).toList();
     boolean repeatable =
         values.stream().noneMatch(value -> Exprs.volatility(value) == Volatility.VOLATILE);
-    return (execution, count, started) ->
+    return (execution, count) ->
         count <= SHARD_SORT_ROWS && repeatable
-            ? read(execution, sorted, count, order, started)
+            ? read(execution, sorted, count, order)
             : Sorter.sort(
-                execution,
-                read(execution, scan, Paging.ALL, RowOrder.NONE, started),
-                types,
-                order,
-                count);
+                execution, read(execution, scan, Paging.ALL, RowOrder.NONE), types, order, count);
   }
 
   /**
@@ -123,20 +117,15 @@ final class TableSelect {
     int shardPart = table.primaryKey().columns().indexOf(table.shardKey());
     Type shardKeyType = table.column(table.shardKey()).type();
     planning.steps.add("Lock rows in turn");
-    return (execution, _, _) -> {
-      var query = new AtomicReference<Result>();
-      RowSource found = candidates.open(execution, Paging.ALL, query::set);
+    return (execution, _) -> {
+      RowSource found = candidates.open(execution, Paging.ALL);
       return found.feeding(() -> {
         for (List<Object> candidate = found.next(); candidate != null; candidate = found.next()) {
           List<Object> key = candidate.subList(values.size(), withKey.size());
           int shard =
               Sharding.shardOf(
                   shardKeyType, key.get(shardPart), table.shardsUsed(execution.shardCount()));
-          Arguments one =
-              lock.arguments(execution)
-                  .withKeys(List.of(codec.encode(key)))
-                  .begun(Objects.requireNonNull(query.get()).foundOn(shard));
-          try (Result locked = lock.run(execution, Map.of(shard, one))) {
+          try (Result locked = lock.runOnFound(execution, shard, codec.encode(key))) {
             List<Object> row = locked.streams().getFirst().next();
             if (row != null) {
               return row;
@@ -148,14 +137,13 @@ final class TableSelect {
     };
   }
 
-  private RowSource read(
-      Execution execution, ShardStep step, long count, RowOrder order, Consumer<Result> started) {
+  private RowSource read(Execution execution, ShardStep step, long count, RowOrder order) {
     Arguments arguments =
         count == Paging.ALL
             ? step.arguments(execution)
             : step.arguments(execution).withLimit(count);
     Result result = step.run(execution, access.route(execution, arguments));
-    started.accept(result);
+
     return ShardStep.rows(execution, result, order);
   }
 

@@ -170,11 +170,14 @@ final class WritePlanner {
   }
 
   private static Access access(Names names, Table table, @Nullable Term where) {
-    return AccessChooser.choose(
-        names.planning,
-        table,
-        where == null ? null : names.binder().condition(where, "WHERE"),
-        List.of(),
-        false);
+    Access access =
+        AccessChooser.choose(
+            names.planning,
+            table,
+            where == null ? null : names.binder().condition(where, "WHERE"),
+            List.of(),
+            false);
+    names.planning.lockingReads.add(access);
+    return access;
   }
 }

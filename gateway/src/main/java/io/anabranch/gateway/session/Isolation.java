@@ -53,8 +53,14 @@ public final class Isolation {
 
   /** Returns a point for the several reads of one statement, which the caller must close. */
   public ReadPoint readPoint(
-      long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
-    return shards.readPoint(schemaVersion, needed, mayReadAny, indexes);
+      long schemaVersion,
+      Set<Integer> needed,
+      boolean mayReadAny,
+      Set<IndexId> indexes,
+      boolean locks) {
+    return locks
+        ? shards.pointToLockAt(schemaVersion, needed, mayReadAny, indexes)
+        : shards.readPoint(schemaVersion, needed, mayReadAny, indexes);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */

@@ -112,7 +112,7 @@ final class EmptyShards {
   }
 
   private StatementRequests.Queried read(Statement statement) {
-    return new StatementRequests.Queried(reply(statement, List.of(ROW), 0), 0, 0);
+    return new StatementRequests.Queried(reply(statement, List.of(ROW), 0), 0);
   }
 
   private Reply reply(Statement statement, List<Tuple> rows, int count) {

@@ -43,14 +43,6 @@ final class Cursor {
     return cluster.await(first).stamp();
   }
 
-  int shard() {
-    return shard;
-  }
-
-  long logIndex() {
-    return cluster.await(first).logIndex();
-  }
-
   /** Waits for the next page. */
   Page next() {
     Page page = session.database().pageOf(shard, cluster.await(ahead));

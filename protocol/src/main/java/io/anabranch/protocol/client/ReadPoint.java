@@ -4,6 +4,8 @@ import static java.util.concurrent.Future.State.SUCCESS;
 
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StampRequests.Fence;
 import io.anabranch.protocol.sql.StampRequests.Fenced;
@@ -115,6 +117,29 @@ public final class ReadPoint implements AutoCloseable {
     return new ReadAt(stamp, oneShard);
   }
 
+  /** Returns what a shard needs to lock rows that a query has found there as of this point. */
+  public Begun foundOn(int shard) {
+    return new Begun.ByQuery(stampToLockAt(shard));
+  }
+
+  /** Makes a statement that locks find its rows as of this point, unless a query has found them. */
+  Map<Integer, Arguments> findingRows(Map<Integer, Arguments> routed) {
+    var begun = new TreeMap<>(routed);
+    begun.replaceAll((shard, arguments) ->
+        arguments.isEmpty() || arguments.begun() != null
+            ? arguments
+            : arguments.begun(new Begun.AtStamp(stampToLockAt(shard))));
+    return begun;
+  }
+
+  /** A point of one shard also shows commits above its stamp, whose moves would count twice. */
+  private long stampToLockAt(int shard) {
+    if (oneShard) {
+      throw new IllegalStateException("the read point is only for queries");
+    }
+    return on(shard).stamp();
+  }
+
   /**
    * Keeps every commit that starts from now on out of this point, and fails now, rather than at a
    * later read, if a shard that is not read yet has another schema at this point. Each shard swaps
@@ -143,11 +168,10 @@ public final class ReadPoint implements AutoCloseable {
     });
   }
 
-  /** Returns the stamp, and has all shards fence it now rather than each when its turn comes. */
-  long fenceEarly(DatabaseClient database, long schemaVersion) {
+  /** Has the shards fence the stamp now rather than each when its turn comes. */
+  void fenceEarly(DatabaseClient database, long schemaVersion, Set<Integer> some) {
     var fence = new Fence(database.id(), stamp, schemaVersion);
-    shards.forEach(shard -> cluster.router().call(shard, fence));
-    return stamp;
+    new TreeSet<>(some).forEach(shard -> cluster.router().call(shard, fence));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.anabranch.protocol.client;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply.Page;
 import java.util.ArrayList;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Result implements AutoCloseable {
   private final List<Rows> streams = new ArrayList<>();
   private final List<Bytes> moved = new ArrayList<>();
-  private List<Cursor> cursors = List.of();
+
   private long count;
   private boolean misfits;
 
@@ -26,7 +25,7 @@ public final class Result implements AutoCloseable {
 
   static Result streaming(Plan plan, List<Cursor> cursors) {
     var result = new Result();
-    result.cursors = cursors;
+
     cursors.forEach(cursor -> result.add(plan, cursor.next(), cursor));
     return result;
   }
@@ -51,13 +50,6 @@ public final class Result implements AutoCloseable {
   /** Returns the rows that left their shard, which the caller must insert where they belong. */
   public List<Bytes> moved() {
     return moved;
-  }
-
-  /** Returns what a shard needs to lock rows that this query found there, even if they move. */
-  public Begun foundOn(int shard) {
-    Cursor cursor =
-        cursors.stream().filter(each -> each.shard() == shard).findFirst().orElseThrow();
-    return new Begun.ByQuery(cursor.logIndex());
   }
 
   /** Returns each shard's rows, in shard order. */

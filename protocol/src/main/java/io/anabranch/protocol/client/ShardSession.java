@@ -66,19 +66,22 @@ public final class ShardSession {
     return execute(plan, shards, null);
   }
 
-  /** Like {@link #execute(Plan, Map)}, but a query reads as of the point, if there is one. */
+  /** Like {@link #execute(Plan, Map)}, but it finds its rows as of the point, if there is one. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
     if (plan.operation().locks() && shards.size() == 1) {
       cancellation.check();
-      var only = shards.entrySet().iterator().next();
+      Map<Integer, Arguments> begun =
+          point != null && plan.operation().findsAndLocks() ? point.findingRows(shards) : shards;
+      var only = begun.entrySet().iterator().next();
       return autocommit(plan, only.getKey(), only.getValue());
     }
     for (int tries = 1; ; tries++) {
       try {
         return executeOnce(plan, shards, point);
       } catch (SqlException e) {
+        boolean needsNewInstant = isTooOld(e) || StatementRequests.isRowMoved(e);
         boolean mayPass =
-            e.state() == SqlState.SERIALIZATION_FAILURE || (point == null && isTooOld(e));
+            needsNewInstant ? point == null : e.state() == SqlState.SERIALIZATION_FAILURE;
         if (!mayPass || tries == TRIES) {
           throw e;
         }
@@ -102,14 +105,24 @@ public final class ShardSession {
    */
   public ReadPoint readPoint(
       long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
+    if ((mayReadAny ? cluster.shardCount() : needed.size()) != 1
+        || !(indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))) {
+      return pointToLockAt(schemaVersion, needed, mayReadAny, indexes);
+    }
     earlierWriters.await();
-    Set<Integer> possible = mayReadAny ? cluster.shards() : needed;
-    return possible.size() == 1
-            && (indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))
-        ? ReadPoint.ofOneShard(cluster, possible.iterator().next())
-        : ReadPoint.ofShards(
-                cluster, needed, possible, _ -> new ReadStamp(database.id(), schemaVersion, null))
-            .requireFinished(indexes::contains);
+    return ReadPoint.ofOneShard(cluster, mayReadAny ? 0 : needed.iterator().next());
+  }
+
+  /** Returns such a point, as of which a statement may also find the rows that it locks. */
+  public ReadPoint pointToLockAt(
+      long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
+    earlierWriters.await();
+    return ReadPoint.ofShards(
+            cluster,
+            needed,
+            mayReadAny ? cluster.shards() : needed,
+            _ -> new ReadStamp(database.id(), schemaVersion, null))
+        .requireFinished(indexes::contains);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */
@@ -174,7 +187,7 @@ public final class ShardSession {
     }
     Transaction transaction = begin();
     try {
-      Result result = transaction.execute(plan, shards);
+      Result result = transaction.execute(plan, shards, point);
       transaction.commit();
       return result;
     } finally {

@@ -1,6 +1,5 @@
 package io.anabranch.protocol.client;
 
-import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
@@ -98,7 +97,7 @@ public final class Transaction {
     return start(plan, shards).await();
   }
 
-  /** Like {@link #execute(Plan, Map)}, but a query reads as of the point, if there is one. */
+  /** Like {@link #execute(Plan, Map)}, but it finds its rows as of the point, if there is one. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
     return start(plan, shards, point, null).await();
   }
@@ -131,6 +130,9 @@ public final class Transaction {
       throw new IllegalStateException("the transaction has ended");
     }
     session.cancellation().check();
+    if (point != null && plan.operation().findsAndLocks()) {
+      return () -> atPoint(plan, shards, point);
+    }
     if (!session.earlierWriters().isEmpty()) {
       if (plan.operation() instanceof Operation.Update && shards.size() == 1) {
         Arguments arguments = shards.values().iterator().next();
@@ -147,7 +149,7 @@ public final class Transaction {
       int number = ++steps;
       return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
     }
-    return shards.size() > 1 && !(plan.operation() instanceof Operation.Insert)
+    return shards.size() > 1 && plan.operation().findsAndLocks()
         ? () -> findAndLock(plan, shards)
         : lock(plan, shards, loads);
   }
@@ -364,10 +366,16 @@ public final class Transaction {
 
   private Result atOneInstant(Plan plan, Map<Integer, Arguments> shards) {
     try (ReadPoint point = session.readPoint(plan, shards)) {
-      var begun = new Begun.AtStamp(point.fenceEarly(session.database(), plan.schemaVersion()));
-      return lock(plan, Maps.transformValues(shards, arguments -> arguments.begun(begun)), null)
-          .await();
+      return atPoint(plan, shards, point);
     }
+  }
+
+  private Result atPoint(Plan plan, Map<Integer, Arguments> shards, ReadPoint point) {
+    Map<Integer, Arguments> begun = point.findingRows(shards);
+    if (shards.size() > 1) {
+      point.fenceEarly(session.database(), plan.schemaVersion(), shards.keySet());
+    }
+    return lock(plan, begun, null).await();
   }
 
   /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
@@ -394,7 +402,7 @@ public final class Transaction {
     try {
       long rows = 0;
       for (var entry : requests.entrySet()) {
-        Page page = awaitPage(entry.getKey(), entry.getValue(), calls.get(entry.getKey()));
+        Page page = awaitPage(plan, entry.getKey(), entry.getValue(), calls.get(entry.getKey()));
         pages.add(page);
         rows += page.count();
         if (plan.operation() instanceof Operation.Select select
@@ -412,7 +420,8 @@ public final class Transaction {
     return Result.of(plan, pages);
   }
 
-  private Page awaitPage(int shard, Execute request, @Nullable CompletableFuture<Answer> sent) {
+  private Page awaitPage(
+      Plan plan, int shard, Execute request, @Nullable CompletableFuture<Answer> sent) {
     session.cancellation().check();
     Answer answer = cluster.await(sent == null ? send(shard, request) : sent);
     while (answer.reply() instanceof Reply.Running) {
@@ -430,10 +439,18 @@ public final class Transaction {
       session.earlierWriters().add(id, shard);
     }
     part.keepThrough = request.step().number();
-    if (page.count() > 0) {
+    if (page.count() > 0 || locksEachRow(plan, request.statement().arguments())) {
       part.firstEffect = Math.min(part.firstEffect, part.keepThrough);
     }
     return page;
+  }
+
+  /** Returns whether it is an upsert, which locks even the rows that its condition passes by. */
+  private static boolean locksEachRow(Plan plan, Arguments arguments) {
+    return plan.operation() instanceof Operation.Insert insert
+        && insert.onConflict() != null
+        && !insert.onConflict().assignments().isEmpty()
+        && !arguments.rows().isEmpty();
   }
 
   private CompletableFuture<Answer> send(int shard, Execute request) {

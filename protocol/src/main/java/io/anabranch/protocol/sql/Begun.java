@@ -4,13 +4,20 @@ import io.anabranch.base.WireTag;
 
 /** How a statement that locks rows began, if that was before it came to this shard. */
 public sealed interface Begun {
-  /** It works on the rows that met its condition at one stamp, on all its shards. */
-  @WireTag(1)
-  record AtStamp(long stamp) implements Begun {}
+  /**
+   * It works on the rows that it finds as of a stamp, which all its shards and subqueries share.
+   */
+  interface InPast {
+    long stamp();
+  }
 
-  /** A query found its keys here, and showed every commit through the log index. */
+  /** Its rows are those that met its condition then. */
+  @WireTag(1)
+  record AtStamp(long stamp) implements Begun, InPast {}
+
+  /** Its rows are those that had its keys then, which a query has found to meet its condition. */
   @WireTag(2)
-  record ByQuery(long logIndex) implements Begun {}
+  record ByQuery(long stamp) implements Begun, InPast {}
 
   /** It takes each shard as it finds it, and started on the first after this one's log index. */
   @WireTag(3)

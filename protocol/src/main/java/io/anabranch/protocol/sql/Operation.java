@@ -25,6 +25,11 @@ public sealed interface Operation {
     return true;
   }
 
+  /** Returns whether it locks the rows that it finds, as an update, a delete or FOR UPDATE does. */
+  default boolean findsAndLocks() {
+    return locks() && !(this instanceof Insert || this instanceof Advisory);
+  }
+
   /**
    * The rows of a table that pass the filter, among the keys or ranges of the {@link Arguments}.
    *

@@ -141,9 +141,8 @@ public final class StatementRequests {
    * A query's first page.
    *
    * @param stamp a stamp that shows all that the query reads
-   * @param logIndex an index of the log through which the query shows every commit
    */
-  public record Queried(Reply reply, long stamp, long logIndex) {}
+  public record Queried(Reply reply, long stamp) {}
 
   /** Reads a later page of a query, from the replica that gave the first, which is number 0. */
   public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {

@@ -90,7 +90,7 @@ public final class Committer {
   boolean releaseEarly(ShardTransaction transaction) {
     return transactions.earlyReleases().includes(transaction)
         || (isBrief(transaction)
-            && transaction.moves().isEmpty()
+            && transaction.moves().areListedDeletes()
             && !gate.isSwitching(transaction.database())
             && transactions.tryReleaseEarly(transaction));
   }
@@ -247,7 +247,7 @@ public final class Committer {
     // Until a move is applied, the next writer could not tell it from a delete.
     if (transaction.staging().writes() != null
         || changes.size() > SMALL_COMMIT_ROWS
-        || !transaction.moves().isEmpty()) {
+        || !transaction.moves().areListedDeletes()) {
       return List.of();
     }
     var rows = new ArrayList<LockKey>(changes.size());
@@ -256,7 +256,11 @@ public final class Committer {
       transactions.unapplied().add(transaction, row, change);
       rows.add(row);
     }
-    transactions.locks().release(transaction, held -> rows.contains(held.key()));
+    transactions
+        .locks()
+        .release(
+            transaction,
+            held -> rows.contains(held.key()) && !transaction.moves().deleted(held.key()));
     transaction.rowsFinal().complete(null);
     return rows;
   }

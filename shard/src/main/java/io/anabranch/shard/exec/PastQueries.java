@@ -119,8 +119,7 @@ public final class PastQueries {
         || (transaction != null
             && present.version() > statement.schemaVersion()
             && !transactions.crossedSwaps().mayGoOn(statement, transaction))) {
-      return CompletableFuture.completedFuture(
-          new Queried(new Reply.Stale(present), at.stamp(), 0));
+      return CompletableFuture.completedFuture(new Queried(new Reply.Stale(present), at.stamp()));
     }
     if (then.version() < statement.schemaVersion()) {
       throw StampRequests.tooOld(term.shard().shard());
@@ -135,7 +134,7 @@ public final class PastQueries {
     try (Snapshot store = view.snapshot().get()) {
       return queries
           .firstPage(query, compiled, transaction, view, store)
-          .thenApply(reply -> new Queried(reply, at.stamp(), view.logIndex()));
+          .thenApply(reply -> new Queried(reply, at.stamp()));
     }
   }
 }

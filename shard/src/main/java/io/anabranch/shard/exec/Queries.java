@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads that take no locks, up to their first page. */
 public final class Queries {
-  /** A read of at most this many keys costs less than the trip to another thread. */
-  private static final int KEYS_READ_ON_LOOP = 16;
-
   private final Term term;
   private final Transactions transactions;
   private final Reads reads;
@@ -37,10 +34,10 @@ public final class Queries {
 
   /** Reads the newest rows. */
   public CompletableFuture<Queried> query(Query query) {
-    long logIndex = term.shard().store().appliedIndex();
+
     return term.confirm()
         .thenCompose(_ -> run(query, false))
-        .thenApply(reply -> new Queried(reply, term.stamps().current(), logIndex));
+        .thenApply(reply -> new Queried(reply, term.stamps().current()));
   }
 
   private CompletableFuture<Reply> run(Query query, boolean waitedForPrepared) {
@@ -87,16 +84,10 @@ public final class Queries {
       throw StatementRequests.indexUnfinished();
     }
     boolean misfits = view.database().hasMisfits(compiled.rules().table().id(), store);
-    if ((transaction == null || transaction.staging().writes() == null)
-        && statement.arguments().ranges().isEmpty()
-        && statement.arguments().keys().size() <= KEYS_READ_ON_LOOP) {
-      try (Scan scan = reads.scanOf(view, store, statement, compiled, transaction)) {
-        Scan.Slice slice = scan.next(term::nanos);
-        if (!slice.more()) {
-          return CompletableFuture.completedFuture(
-              new Reply.Page(slice.results(), 0, List.of(), null, misfits));
-        }
-      }
+    Scan.Slice whole = reads.atOnce(view, store, statement, compiled, transaction);
+    if (whole != null) {
+      return CompletableFuture.completedFuture(
+          new Reply.Page(whole.results(), 0, List.of(), null, misfits));
     }
     return cursors.open(
         query.step(), () -> reads.scan(view, statement, compiled, transaction), misfits);

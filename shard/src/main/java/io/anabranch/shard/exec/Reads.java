@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Finds rows for statements: on the schema that they were planned on, and with their own writes.
  */
 public final class Reads {
+  /** A read of at most this many keys costs less than the trip to another thread. */
+  private static final int KEYS_READ_ON_LOOP = 16;
 
   private final Term term;
   private final Transactions transactions;
@@ -101,8 +103,25 @@ public final class Reads {
         snapshot -> scanOf(view, snapshot, statement, compiled, transaction));
   }
 
-  /** Starts a scan of the view's store. Unless that is a snapshot, it must end within this task. */
-  Scan scanOf(
+  /** Returns all that a scan of the view's store finds, or null if that needs another thread. */
+  Scan.@Nullable Slice atOnce(
+      View view,
+      StoreReader store,
+      Statement statement,
+      Compiler.OnTable compiled,
+      @Nullable ShardTransaction transaction) {
+    if ((transaction != null && transaction.staging().writes() != null)
+        || !statement.arguments().ranges().isEmpty()
+        || statement.arguments().keys().size() > KEYS_READ_ON_LOOP) {
+      return null;
+    }
+    try (Scan scan = scanOf(view, store, statement, compiled, transaction)) {
+      Scan.Slice slice = scan.next(term::nanos);
+      return slice.more() ? null : slice;
+    }
+  }
+
+  private Scan scanOf(
       View view,
       StoreReader store,
       Statement statement,

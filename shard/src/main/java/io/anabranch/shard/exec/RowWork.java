@@ -11,6 +11,7 @@ import io.anabranch.protocol.sql.Operation.Locking;
 import io.anabranch.protocol.sql.Operation.OnConflict;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Tuple;
+import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.CompiledPlan;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
@@ -62,15 +63,27 @@ final class RowWork {
         plan.operation() instanceof Operation.Update
             && !returns
             && !plan.assignsShardKey()
+            && !plan.hasVolatileCondition()
             && !transaction.autocommit();
   }
 
-  /** Works on a row to insert, or a candidate's key. Returns false if it left the row alone. */
-  boolean apply(Bytes item) {
-    boolean affected =
-        plan.operation() instanceof Operation.Insert insert
-            ? insert(rules.complete(item), insert.onConflict())
-            : change(item);
+  /**
+   * Inserts a row. Returns false if it did nothing, and so needs none of the locks that it took.
+   */
+  boolean insert(Bytes given) {
+    Bytes row = rules.complete(given);
+    OnConflict onConflict = ((Operation.Insert) plan.operation()).onConflict();
+    if (insert(row, onConflict)) {
+      count++;
+      return true;
+    }
+    // DO UPDATE keeps the row that was in its way locked, even if its condition passes that by.
+    return onConflict != null && !onConflict.assignments().isEmpty();
+  }
+
+  /** Works on a candidate, which has this key now. Returns false if it left the row alone. */
+  boolean take(Candidate candidate, Bytes key) {
+    boolean affected = change(candidate, key);
     if (affected) {
       count++;
     }
@@ -122,12 +135,19 @@ final class RowWork {
     return new Reply.Page(results, count, moved, null, misfits);
   }
 
-  private boolean change(Bytes key) {
+  private boolean change(Candidate candidate, Bytes key) {
     if (mayGoAhead && table.updateAhead(key, row -> updatedInPlace(key, row))) {
       return true;
     }
     Bytes row = table.current(key);
-    if (row == null || table.writtenInThisStep(key) || !matches(row) || !inIndexRanges(key, row)) {
+    if (row == null || table.writtenInThisStep(key) || !inIndexRanges(key, row)) {
+      return false;
+    }
+    if (plan.hasVolatileCondition()) {
+      // A changed row gets one more test, so that must wait until it can change no more.
+      table.lockRow(key);
+    }
+    if (!candidate.isUnchanged(row) && !matches(row)) {
       return false;
     }
     table.lockRow(key);
@@ -135,7 +155,7 @@ final class RowWork {
       replace(key, row, plan.assign(frame, row));
     } else {
       if (plan.operation() instanceof Operation.Delete) {
-        table.write(key, row, null);
+        table.delete(key, row);
       }
       output(row);
     }

@@ -12,7 +12,9 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.Term;
@@ -21,6 +23,7 @@ import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
 import io.anabranch.shard.txn.Transactions;
+import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -51,8 +54,12 @@ final class RunningStatement implements ShardTransaction.Running {
   private Loop.@Nullable Timer lockTimer;
   private @Nullable BackgroundScan scan;
   private @Nullable Candidates candidates;
-  private @Nullable Bytes awaitedItem;
-  private List<Bytes> items = List.of();
+
+  /** The key of the candidate at hand, when the statement last looked. */
+  private @Nullable Bytes lastKey;
+
+  private List<Bytes> newRows = List.of();
+  private List<Candidate> found = List.of();
   private @Nullable UnaryOperator<Bytes> toPresentSchema;
   private int next;
   private int locksBeforeItem;
@@ -106,6 +113,10 @@ final class RunningStatement implements ShardTransaction.Running {
     }
     if (load != null) {
       load.close();
+    }
+    if (candidates != null) {
+      candidates.close();
+      candidates = null;
     }
   }
 
@@ -170,17 +181,20 @@ final class RunningStatement implements ShardTransaction.Running {
       if (compiled.plan().onlyInserts() && toPresentSchema == null) {
         load = new Load(term, transactions, transaction, access, reply::isDone);
       }
-      take(arguments.rows());
+      newRows = arguments.rows();
+      goOn();
       return;
     }
-    if (arguments.begun() instanceof Begun.AtStamp(long stamp)) {
-      after(term.stamps().fence(stamp), _ -> findInPast(compiled, new ReadAt(stamp, false)));
+    Operation.Source source = compiled.plan().source();
+    if (arguments.begun() instanceof Begun.InPast past) {
+      var at = new ReadAt(past.stamp(), false);
+      after(term.stamps().fence(at.stamp()), _ -> findInPast(compiled, at));
+    } else if (namesOneRow(compiled)) {
+      found = arguments.keys().stream().map(key -> new Candidate(key, null)).toList();
+      after(transactions.preparedWritesFinal(statement, source), _ -> goOn());
     } else {
-      Operation.Source source = compiled.plan().source();
       after(
-          namesItsRows(compiled)
-              ? transactions.preparedWritesFinal(statement, source)
-              : transactions.preparedWrites(statement, source),
+          transactions.preparedWrites(statement, source),
           _ -> find(compiled, reads.present(statement.database())));
     }
   }
@@ -201,44 +215,53 @@ final class RunningStatement implements ShardTransaction.Running {
   }
 
   private void find(Compiler.OnTable compiled, View view) {
-    Arguments arguments = statement.arguments();
-    Operation.Source source = compiled.plan().source();
     candidates =
         new Candidates(
             transactions.moveHistory(),
             statement.database(),
-            source.table(),
-            arguments,
+            compiled.plan().source().table(),
+            statement.arguments().begun(),
             view.logIndex());
-    if (namesItsRows(compiled)) {
-      take(source.reverse() ? arguments.keys().reversed() : arguments.keys());
-    } else {
+    Scan.Slice whole;
+    try (Snapshot store = view.snapshot().get()) {
+      whole = reads.atOnce(view, store, statement, compiled, transaction);
+    }
+    if (whole == null) {
       scan = reads.scan(view, statement, compiled, transaction);
-      take(List.of());
+      goOn();
+    } else {
+      take(whole);
     }
   }
 
-  /** Returns whether its candidates are its keys, so that it needs no scan of the applied rows. */
-  private boolean namesItsRows(Compiler.OnTable compiled) {
+  /**
+   * Returns whether all that it reads is the row of one key. Its instant can then be that of its
+   * last look at the row, so it needs no snapshot, and may see a commit that is not yet applied.
+   */
+  private boolean namesOneRow(Compiler.OnTable compiled) {
     Arguments arguments = statement.arguments();
-    boolean sorts =
-        compiled.plan().operation() instanceof Operation.Select select && !select.order().isEmpty();
-    return arguments.ranges().isEmpty() && !sorts && !(arguments.begun() instanceof Begun.AtStamp);
+    return arguments.ranges().isEmpty()
+        && arguments.keys().size() <= 1
+        && arguments.begun() == null
+        && !compiled.plan().hasVolatileCondition();
   }
 
-  private void take(List<Bytes> newItems) {
-    take(newItems, 0);
+  private void take(Scan.Slice slice) {
+    found = slice.candidates();
+    next = 0;
+    goOn();
   }
 
-  private void take(List<Bytes> newItems, int from) {
-    items = newItems;
-    next = from;
-    List<Bytes> rest = items.subList(from, items.size());
+  private int items() {
+    return inserts ? newRows.size() : found.size();
+  }
+
+  private void goOn() {
     CompletableFuture<Void> moving = transaction.staging().moving();
-    if (load != null && !declined && load.suits(rest)) {
-      after(load.stageSome(rest), this::loaded);
-    } else if (moving != null && !rest.isEmpty()) {
-      after(moving, _ -> take(items, next));
+    if (load != null && !declined && load.suits(newRows.subList(next, items()))) {
+      after(load.stageSome(newRows.subList(next, items())), this::loaded);
+    } else if (moving != null && next < items()) {
+      after(moving, _ -> goOn());
     } else {
       locksBeforeItem = transaction.locks().size();
       workOnItems();
@@ -248,14 +271,15 @@ final class RunningStatement implements ShardTransaction.Running {
   private void loaded(int rows) {
     Objects.requireNonNull(work).inserted(rows);
     declined = rows == 0;
-    take(items, next + rows);
+    next += rows;
+    goOn();
   }
 
   private void workOnItems() {
     RowWork rows = Objects.requireNonNull(work);
     rows.refresh();
     long start = term.nanos();
-    for (int turn = 0; next < items.size() && !rows.satisfied(); turn++) {
+    for (int turn = 0; next < items() && !rows.satisfied(); turn++) {
       if (turn == ROWS_PER_TURN || (turn > 0 && term.nanos() - start > TURN_NANOS)) {
         term.later(() -> guarded(this::workOnItems));
         return;
@@ -268,12 +292,12 @@ final class RunningStatement implements ShardTransaction.Running {
       CompletableFuture<Void> move = transactions.stager().moveIfDue(transaction);
       if (move != null) {
         failingRow = -1;
-        after(move, _ -> take(items, next));
+        after(move, _ -> goOn());
         return;
       }
     }
     if (scan != null && scan.hasMore() && !rows.satisfied()) {
-      after(term.onLoop(scan.next()), slice -> take(slice.candidates()));
+      after(term.onLoop(scan.next()), this::take);
     } else {
       requireNoneMissed(rows);
       finish(rows.result(misfits));
@@ -294,17 +318,8 @@ final class RunningStatement implements ShardTransaction.Running {
   /** Returns false if the statement now waits for a lock. */
   private boolean workOnItem(RowWork rows) {
     failingRow = inserts ? next : -1;
-    Bytes item =
-        candidates == null
-            ? translated(items.get(next))
-            : candidates.follow(items.get(next), rows::exists);
-    if (awaitedItem != null && !awaitedItem.equals(item)) {
-      // The lock that it waited for is on a key that the row has left.
-      transactions.locks().releaseLatest(transaction, locksBeforeItem);
-    }
-    awaitedItem = null;
     try {
-      if (item != null && !rows.apply(item)) {
+      if (!(inserts ? rows.insert(translated(newRows.get(next))) : takeCandidate(rows))) {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
     } catch (LockTable.Busy busy) {
@@ -315,13 +330,26 @@ final class RunningStatement implements ShardTransaction.Running {
         return false;
       }
       if (!rows.skipsLockedRows()) {
-        awaitedItem = item;
+
         awaitLock(busy.key(), this::workOnItems);
         return false;
       }
       transactions.locks().releaseLatest(transaction, locksBeforeItem);
     }
+    lastKey = null;
     return true;
+  }
+
+  private boolean takeCandidate(RowWork rows) {
+    Candidate candidate = found.get(next);
+    Bytes key =
+        candidates == null ? candidate.key() : candidates.follow(candidate.key(), rows::exists);
+    if (lastKey != null && !lastKey.equals(key)) {
+      // The lock that it waited for is on a key that the row has left.
+      transactions.locks().releaseLatest(transaction, locksBeforeItem);
+    }
+    lastKey = key;
+    return key != null && rows.take(candidate, key);
   }
 
   private Bytes translated(Bytes row) {

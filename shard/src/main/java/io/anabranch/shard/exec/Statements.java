@@ -196,6 +196,7 @@ public final class Statements {
   }
 
   public void tick() {
+    transactions.moveHistory().trim();
     for (ShardTransaction transaction : transactions.all()) {
       transaction
           .answers()

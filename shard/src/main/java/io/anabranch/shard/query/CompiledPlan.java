@@ -5,6 +5,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowFormat;
@@ -41,6 +42,7 @@ public final class CompiledPlan {
   private final List<Evaluator> aggregated;
   private final List<Setter> setters;
   private final boolean assignsShardKey;
+  private final boolean volatileCondition;
 
   /** The expressions of an operation, by the part that they play. */
   private record Parts(
@@ -107,6 +109,8 @@ public final class CompiledPlan {
     this.source = parts.source();
     this.condition =
         parts.condition() == null ? null : Evaluator.compile(parts.condition(), layout);
+    this.volatileCondition =
+        parts.condition() != null && Exprs.volatility(parts.condition()) == Volatility.VOLATILE;
     this.output = compile(parts.output(), layout);
     this.outputFields =
         parts.output().stream().mapToInt(value -> RowCodec.storedField(layout, value)).toArray();
@@ -125,6 +129,11 @@ public final class CompiledPlan {
 
   public Operation operation() {
     return definition.operation();
+  }
+
+  /** Returns whether two tests of one row against its condition may differ. */
+  public boolean hasVolatileCondition() {
+    return volatileCondition;
   }
 
   public boolean assignsShardKey() {

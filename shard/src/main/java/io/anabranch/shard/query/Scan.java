@@ -2,14 +2,13 @@ package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Frame;
-import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.role.TableReader;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
@@ -27,15 +26,12 @@ public final class Scan implements AutoCloseable {
   private static final int ROW_COST_BYTES = 64;
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
   private static final int ROWS_PER_CLOCK_READ = 8;
-  private static final List<Type> CANDIDATE = List.of(Type.of(Type.Kind.BYTEA));
 
   /** The results of one slice. */
   public record Slice(List<Tuple> results, boolean more) {
-    /** Returns the keys that the scan of an operation that locks has found. */
-    public List<Bytes> candidates() {
-      return results.stream()
-          .map(key -> (Bytes) Objects.requireNonNull(key.decode(CANDIDATE).getFirst()))
-          .toList();
+    /** Returns the rows that the scan of an operation that locks has found. */
+    public List<Candidate> candidates() {
+      return results.stream().map(Candidate::decode).toList();
     }
   }
 
@@ -44,18 +40,20 @@ public final class Scan implements AutoCloseable {
   private final VisibleRows rows;
   private final MemoryAccount memory = new MemoryAccount();
   private final Sink sink;
+  private final boolean filters;
   private boolean ended;
   private long heldPageBytes;
 
   /**
    * Starts a scan. That of a query gives its results. That of an operation that locks gives the
-   * primary keys of the candidates, with no limit, since some may not match once they are locked.
+   * candidates, with no limit, since some may not match once they are locked.
    */
   public Scan(CompiledPlan plan, Arguments arguments, TableReader table, OwnRows own) {
     this.plan = plan;
     this.frame = plan.frame(arguments);
     this.rows = new VisibleRows(table, plan, arguments, own);
     this.sink = sink(plan, arguments, memory);
+    this.filters = !(arguments.begun() instanceof Begun.ByQuery);
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
   }
 
@@ -72,7 +70,8 @@ public final class Scan implements AutoCloseable {
         ended = true;
       } else {
         scanned += ROW_COST_BYTES + row.length();
-        ended = plan.matches(frame.row(row)) && !sink.add(frame, row);
+        frame.row(row);
+        ended = (!filters || plan.matches(frame)) && !sink.add(frame, row);
       }
     }
     List<Tuple> results = sink.take(ended);
@@ -104,9 +103,7 @@ public final class Scan implements AutoCloseable {
     boolean limited = arguments.limit() != Arguments.NO_LIMIT;
     long wanted = limited && !locks ? arguments.limit() : Long.MAX_VALUE;
     BiFunction<Frame, Bytes, Tuple> result =
-        locks
-            ? (frame, row) -> Tuple.of(CANDIDATE, List.of(plan.codec().key(row)))
-            : (frame, row) -> plan.output(frame);
+        locks ? (frame, row) -> Candidate.encode(plan, row) : (frame, row) -> plan.output(frame);
     if (plan.operation() instanceof Operation.Select select && !select.order().isEmpty()) {
       return new SortingSink(plan, select.order(), result, wanted, memory);
     }

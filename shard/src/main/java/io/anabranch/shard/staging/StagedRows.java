@@ -3,6 +3,7 @@ package io.anabranch.shard.staging;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.store.ScratchReader;
 import io.anabranch.store.StoreReader;
@@ -46,6 +47,28 @@ public final class StagedRows {
   public @Nullable RowVersion write(TableId table, Bytes key) {
     RowVersion latest = latest(Section.rows(table), key);
     return latest != null && staged.isWrite(latest) ? latest : null;
+  }
+
+  /** Returns its write of a row as of the end of a step, or null if it had made none by then. */
+  public @Nullable RowVersion writeThrough(TableId table, Bytes key, int step) {
+    RowVersion latest = write(table, key);
+    return latest == null
+        ? null
+        : upTo(table, key, latest).reversed().stream()
+            .filter(version -> version.origin().step() <= step)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns the keys of the rows of which any version, even one that is undone, is in a range. */
+  public List<Bytes> everIndexed(IndexId index, KeyRange range) {
+    var keys = new ArrayList<Bytes>();
+    try (RowCursor entries = scan(Section.entries(index), range, false)) {
+      while (entries != null && entries.next()) {
+        keys.add(entries.value());
+      }
+    }
+    return keys;
   }
 
   /** Returns the newest version that is not undone. */

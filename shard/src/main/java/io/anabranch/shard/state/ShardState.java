@@ -60,6 +60,8 @@ public final class ShardState {
 
   private final MetaTable<Only, Long> stamp = new MetaTable<>('v', Only.class, Long.class);
 
+  private final PastSwaps pastSwaps = new PastSwaps();
+
   public void load(StoreReader store) {
     List.of(
             receipts,
@@ -69,6 +71,8 @@ public final class ShardState {
             decisions,
             soleSwitches,
             switches,
+            pastSwaps.kept,
+            pastSwaps.changes,
             counters,
             counterAliases,
             marker,
@@ -151,6 +155,10 @@ public final class ShardState {
     return sole == null ? DatabaseSwitches.NONE : sole.upgraded();
   }
 
+  public PastSwaps pastSwaps() {
+    return pastSwaps;
+  }
+
   public SwitchRecord switchOf(DatabaseId database, long switchId) {
     return switchesOf(database).get(switchId);
   }
@@ -163,6 +171,7 @@ public final class ShardState {
   void forgetSwitches(Batch batch, DatabaseId database) {
     soleSwitches.remove(batch, database);
     switches.remove(batch, database);
+    pastSwaps.forget(batch, database);
   }
 
   public Marker marker() {

@@ -1,6 +1,7 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.model.change.Footprint;
+import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -142,13 +143,11 @@ final class SwitchApplier {
       }
     }
     long position = role.swap(batch, swap.database(), plan, swap.epochMillis());
+    Map<TableId, Long> rewrittenAt = rewrittenAfter(all.history(), plan, swap.database());
+    state.pastSwaps().add(batch, swap.database(), plan);
     return all.with(present.swapped(swap.longestBlockMicros(), position))
         .with(
-            new History(
-                swap.switchId(),
-                plan,
-                rewrittenAfter(all.history(), plan, swap.database()),
-                all.history().versions().after(plan)));
+            new History(swap.switchId(), plan, rewrittenAt, all.history().versions().after(plan)));
   }
 
   private Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan, DatabaseId id) {
@@ -159,6 +158,13 @@ final class SwitchApplier {
       }
     }
     Rewrites.in(plan.change()).forEach(table -> rewrittenAt.put(table, plan.fromVersion() + 1));
+    FormerNames names = state.pastSwaps().formerNames(id);
+    for (TableChange table : StoredChanges.visible(plan.change()).tables()) {
+      long since = names.unambiguousSince(table);
+      if (since > 0) {
+        rewrittenAt.merge(table.id(), since, Math::max);
+      }
+    }
     if (plan.resets()) {
       // Whatever a transaction has read may have come from a row that is gone.
       Objects.requireNonNull(role.database(id))

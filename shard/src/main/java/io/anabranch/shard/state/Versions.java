@@ -70,6 +70,13 @@ public final class Versions {
     return newest == null ? shardStamp : newest.version.firstStamp();
   }
 
+  /** Returns the log index of the oldest version, or one above all if there is none. */
+  public long oldestIndex() {
+    return byFirstStamp.isEmpty()
+        ? Long.MAX_VALUE
+        : byFirstStamp.firstEntry().getValue().version.logIndex();
+  }
+
   /** Notes a change that no log entry made, such as a finished index, which the newest lacks. */
   public void storeChanged() {
     newestTakenAtIndex = -1;

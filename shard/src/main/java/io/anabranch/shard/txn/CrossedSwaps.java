@@ -4,11 +4,11 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.Wire;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
@@ -16,12 +16,8 @@ import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,23 +37,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class CrossedSwaps {
-  private static final int SWAPS_KEPT = 16;
-
-  /** The swaps that altered tables between two versions of a database, by the version they left. */
-  private static final class Recent {
-    final NavigableMap<Long, Translation> swaps = new TreeMap<>();
-    long since;
-    long through;
-
-    Recent(long version) {
-      since = version;
-      through = version;
-    }
-  }
-
   private final Term term;
   private final Compiler compiler;
-  private final Map<DatabaseId, Recent> recent = new HashMap<>();
 
   CrossedSwaps(Term term, Compiler compiler) {
     this.term = term;
@@ -107,15 +88,20 @@ public final class CrossedSwaps {
       return UnaryOperator.identity();
     }
     Schema schema = term.database(database).schema();
-    Recent known = catchUp(database);
-    if (version < known.since) {
-      throw Transactions.overtaken("The schema changed too often while the rows were being sent.");
-    }
-    if (schema.findTable(table).isEmpty()) {
+    // A table that a merge has dropped may live on, hidden, for the sake of a revert.
+    if (schema.findTable(table).filter(found -> !Hidden.is(found)).isEmpty()) {
       throw Transactions.overtaken("The table was dropped while the rows were being sent.");
     }
     List<Translation> swaps =
-        known.swaps.tailMap(version, true).values().stream()
+        term
+            .state()
+            .pastSwaps()
+            .since(database, version)
+            .orElseThrow(() ->
+                Transactions.overtaken(
+                    "The schema changed too often while the rows were being sent."))
+            .stream()
+            .map(Translation::new)
             .filter(swap -> swap.alteration(table) != null)
             .toList();
     if (swaps.isEmpty()) {
@@ -146,33 +132,5 @@ public final class CrossedSwaps {
 
   static SqlException doesNotFit(@Nullable String reason) {
     return Transactions.overtaken("Its writes do not fit the new schema: " + reason + ".");
-  }
-
-  /** Remembers a swap that has just been applied. The log keeps only the last of them. */
-  void swapped(DatabaseId database) {
-    recent.keySet().removeIf(other -> term.shard().role().database(other) == null);
-    catchUp(database);
-  }
-
-  private Recent catchUp(DatabaseId database) {
-    SwitchPlan last = term.state().switchesOf(database).history().plan();
-    if (last == null) {
-      return new Recent(term.database(database).schema().version());
-    }
-    Recent known = recent.get(database);
-    if (known == null || known.through < last.fromVersion()) {
-      known = new Recent(last.fromVersion());
-      recent.put(database, known);
-    }
-    if (known.through == last.fromVersion()) {
-      if (last.change().tables().stream().anyMatch(TableChange.Altered.class::isInstance)) {
-        known.swaps.put(known.through, new Translation(last.change()));
-      }
-      known.through++;
-    }
-    if (known.swaps.size() > SWAPS_KEPT) {
-      known.since = known.swaps.pollFirstEntry().getKey() + 1;
-    }
-    return known;
   }
 }

@@ -81,6 +81,9 @@ public final class EarlyReleases {
     var rows = new ArrayList<LockKey>();
     for (RowChange change : transaction.writes().changes()) {
       LockKey row = LockKey.row(transaction.database(), change.table(), change.key());
+      if (transaction.moves().deleted(row)) {
+        continue;
+      }
       List<Place> line = lines.get(row);
       if (line == null || line.getLast().writer() != transaction) {
         join(new Place(transaction, row, transaction.step(), null));

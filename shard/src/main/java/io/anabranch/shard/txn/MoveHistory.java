@@ -2,19 +2,23 @@ package io.anabranch.shard.txn;
 
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.txn.Moves.Deleted;
 import io.anabranch.shard.txn.Moves.Departed;
 import io.anabranch.shard.txn.Moves.Move;
 import io.anabranch.shard.txn.Moves.Rekeyed;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,19 +27,25 @@ import org.jspecify.annotations.Nullable;
  * what it has forgotten, so a statement that cannot be sure of its rows is started again.
  */
 public final class MoveHistory {
-  static final long MAX_BYTES = 4 << 20;
+  /** It keeps this much in any case, and more while a statement may need it and heap is spare. */
+  static final long ASSURED_BYTES = 4 << 20;
+
+  private static final long GROWTH_BYTES = 1 << 20;
   private static final long MOVE_BYTES = 256;
   private static final int MAX_TABLES_WITH_GAPS = 4096;
+  private static final int MOST_TRIMMED_AT_ONCE = 8192;
 
   /** What has become of a row. */
   public sealed interface Fate {}
 
-  /** The row has this key, unless it was deleted. */
+  /** The row has this key. */
   public record At(Bytes key) implements Fate {}
+
+  /** The row has this key, unless it was deleted. A row that has the key may be another. */
+  public record Unsure(Bytes key) implements Fate {}
 
   /** The row is no longer on this shard. */
   public enum Gone implements Fate {
-    /** Another row has taken its key. */
     DELETED,
     DEPARTED
   }
@@ -48,25 +58,58 @@ public final class MoveHistory {
     public static Since index(long index) {
       return new Since(index, Long.MIN_VALUE);
     }
+
+    private boolean shows(Entry entry) {
+      return entry.index() <= index || entry.stamp() <= stamp;
+    }
   }
 
   private record Table(DatabaseId database, TableId table) {}
 
-  private record Committed(long number, long index, long stamp, DatabaseId database, Move move) {}
+  private sealed interface Entry {
+    long index();
 
-  private final Deque<Committed> inOrder = new ArrayDeque<>();
+    long stamp();
+  }
+
+  private record Committed(long number, long index, long stamp, DatabaseId database, Move move)
+      implements Entry {}
+
+  private record ManyDeleted(long index, long stamp, Table table, DeletedKeys keys)
+      implements Entry {}
+
+  private final Deque<Entry> inOrder = new ArrayDeque<>();
   private final ListMultimap<LockKey, Committed> byKey = LinkedListMultimap.create();
+  private final ListMultimap<Table, ManyDeleted> manyDeleted = LinkedListMultimap.create();
   private final Map<Table, Long> gaps = new HashMap<>();
+  private final Map<Table, Long> gapsInDeletes = new HashMap<>();
+  private final SortedMultiset<Long> followedSince = TreeMultiset.create();
+  private final LongSupplier oldestVersion;
+  private final MemoryAccount spare = new MemoryAccount();
   private long gapInAllTables;
   private long numbers;
   private long bytes;
 
-  /** Starts a history that knows nothing up to and including a log index. */
-  MoveHistory(long startIndex) {
+  /**
+   * Starts a history that knows nothing up to and including a log index.
+   *
+   * @param oldestVersion the lowest log index at which a statement may yet find its rows
+   */
+  MoveHistory(long startIndex, LongSupplier oldestVersion) {
     this.gapInAllTables = startIndex;
+    this.oldestVersion = oldestVersion;
   }
 
-  /** Returns whether it holds every move in the table that came after the index. */
+  /** Says that a statement follows rows that it found at the index, until {@link #unfollow}. */
+  public void follow(long index) {
+    followedSince.add(index);
+  }
+
+  public void unfollow(long index) {
+    followedSince.remove(index);
+  }
+
+  /** Returns whether it holds every change of a key in the table that came after the index. */
   public boolean isCompleteSince(long index, DatabaseId database, TableId table) {
     return index >= gapInAllTables
         && (gaps.isEmpty() || index >= gaps.getOrDefault(new Table(database, table), 0L));
@@ -74,17 +117,19 @@ public final class MoveHistory {
 
   /** Follows the row that had a key then. */
   public Fate fate(Since since, DatabaseId database, TableId table, Bytes key) {
+    boolean unsure = since.index() < gapsInDeletes.getOrDefault(new Table(database, table), 0L);
     if (inOrder.isEmpty() || inOrder.getLast().index() <= since.index()) {
-      return new At(key);
+      return unsure ? new Unsure(key) : new At(key);
     }
     Bytes at = key;
     long followed = 0;
     while (true) {
+      unsure = unsure || mayBeAmongMany(since, new Table(database, table), at);
       Committed next = firstAfter(since, followed, LockKey.row(database, table, at));
       if (next == null) {
-        return new At(at);
+        return unsure ? new Unsure(at) : new At(at);
       }
-      if (!next.move().from().equals(at)) {
+      if (next.move() instanceof Deleted || !next.move().from().equals(at)) {
         return Gone.DELETED;
       }
       if (!(next.move() instanceof Rekeyed rekeyed)) {
@@ -98,12 +143,12 @@ public final class MoveHistory {
   /** Returns whether such a row has left the shard after the index. */
   public boolean anyDepartedSince(
       long index, DatabaseId database, TableId table, Predicate<Departed> test) {
-    for (Iterator<Committed> newestFirst = inOrder.descendingIterator(); newestFirst.hasNext(); ) {
-      Committed each = newestFirst.next();
-      if (each.index() <= index) {
+    for (Entry entry : inOrder.reversed()) {
+      if (entry.index() <= index) {
         break;
       }
-      if (each.move() instanceof Departed departed
+      if (entry instanceof Committed each
+          && each.move() instanceof Departed departed
           && each.database().equals(database)
           && departed.table().equals(table)
           && test.test(departed)) {
@@ -117,25 +162,77 @@ public final class MoveHistory {
   void add(long index, long stamp, DatabaseId database, Moves moves) {
     for (Move move : moves.listed()) {
       var committed = new Committed(++numbers, index, stamp, database, move);
-      inOrder.add(committed);
       keysOf(committed).forEach(key -> byKey.put(key, committed));
-      bytes += weight(move);
+      append(committed);
     }
-    moves.unlisted().forEach(table -> noteGap(new Table(database, table), index));
-    while (bytes > MAX_BYTES) {
-      Committed oldest = inOrder.remove();
-      keysOf(oldest).forEach(key -> byKey.get(key).removeFirst());
-      bytes -= weight(oldest.move());
-      noteGap(new Table(oldest.database(), oldest.move().table()), oldest.index());
+    moves
+        .unlistedDeletes()
+        .forEach((table, keys) -> {
+          var many = new ManyDeleted(index, stamp, new Table(database, table), keys);
+          manyDeleted.put(many.table(), many);
+          append(many);
+        });
+    moves.unlisted().forEach(table -> noteGap(gaps, new Table(database, table), index));
+    while (bytes > ASSURED_BYTES + spare.used()) {
+      if (!isOldestWanted() || !spare.addIfSpare(GROWTH_BYTES)) {
+        forgetOldest();
+      }
     }
+  }
+
+  /** Gives back some of the spare heap that it took for statements which have ended. */
+  public void trim() {
+    for (int i = 0; i < MOST_TRIMMED_AT_ONCE && bytes > ASSURED_BYTES && !isOldestWanted(); i++) {
+      forgetOldest();
+    }
+    if (bytes <= ASSURED_BYTES) {
+      spare.close();
+    }
+  }
+
+  void close() {
+    spare.close();
+  }
+
+  private void append(Entry entry) {
+    inOrder.add(entry);
+    bytes += weight(entry);
+  }
+
+  private boolean isOldestWanted() {
+    long index = inOrder.element().index();
+    return index > oldestVersion.getAsLong()
+        || (!followedSince.isEmpty() && index > followedSince.elementSet().first());
+  }
+
+  private void forgetOldest() {
+    Entry oldest = inOrder.remove();
+    bytes -= weight(oldest);
+    switch (oldest) {
+      case Committed one -> {
+        keysOf(one).forEach(key -> byKey.get(key).removeFirst());
+        noteGap(
+            one.move() instanceof Deleted ? gapsInDeletes : gaps,
+            new Table(one.database(), one.move().table()),
+            one.index());
+      }
+      case ManyDeleted many -> {
+        manyDeleted.get(many.table()).removeFirst();
+        noteGap(gapsInDeletes, many.table(), many.index());
+      }
+    }
+  }
+
+  private boolean mayBeAmongMany(Since since, Table table, Bytes key) {
+    return manyDeleted.containsKey(table)
+        && manyDeleted.get(table).stream()
+            .anyMatch(many -> !since.shows(many) && many.keys().mayContain(key));
   }
 
   private @Nullable Committed firstAfter(Since since, long number, LockKey key) {
     Committed first = null;
     for (Committed each : byKey.get(key).reversed()) {
-      if (each.index() <= since.index()
-          || each.stamp() <= since.stamp()
-          || each.number() <= number) {
+      if (since.shows(each) || each.number() <= number) {
         break;
       }
       first = each;
@@ -143,11 +240,11 @@ public final class MoveHistory {
     return first;
   }
 
-  private void noteGap(Table table, long index) {
-    gaps.merge(table, index, Math::max);
-    if (gaps.size() > MAX_TABLES_WITH_GAPS) {
-      gapInAllTables = gaps.values().stream().reduce(gapInAllTables, Math::max);
-      gaps.clear();
+  private void noteGap(Map<Table, Long> kind, Table table, long index) {
+    kind.merge(table, index, Math::max);
+    if (kind.size() > MAX_TABLES_WITH_GAPS) {
+      gapInAllTables = kind.values().stream().reduce(gapInAllTables, Math::max);
+      kind.clear();
     }
   }
 
@@ -159,9 +256,17 @@ public final class MoveHistory {
         : List.of(from);
   }
 
+  private static long weight(Entry entry) {
+    return switch (entry) {
+      case Committed one -> weight(one.move());
+      case ManyDeleted many -> MOVE_BYTES + many.keys().heapBytes();
+    };
+  }
+
   private static long weight(Move move) {
     Bytes more =
         switch (move) {
+          case Deleted _ -> null;
           case Rekeyed rekeyed -> rekeyed.to();
           case Departed departed -> departed.row();
         };

@@ -2,18 +2,23 @@ package io.anabranch.shard.txn;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.state.LockKey;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows to which one transaction has given another primary key. Its writes show such a row only
- * as a delete and an insert, which does not tell a statement that found the row where it went.
+ * The rows that one transaction has taken from their primary keys, by deleting them or by giving
+ * them others. Its writes show only what each key holds in the end, which does not tell a statement
+ * that found a row whether the key still holds that one.
  */
 public final class Moves {
-  /** Past this many, a transaction only remembers in which tables it moved rows. */
+  /** It lists this many deletes, and as many other moves. Past that it remembers less. */
   static final int MAX_LISTED = 1024;
 
   private static final int MAX_ROW_BYTES = 1024;
@@ -24,6 +29,9 @@ public final class Moves {
 
     Bytes from();
   }
+
+  /** The row was deleted. Any row that has its key later is another. */
+  public record Deleted(TableId table, Bytes from) implements Move {}
 
   /** The row has another key on this shard. */
   public record Rekeyed(TableId table, Bytes from, Bytes to) implements Move {}
@@ -46,11 +54,20 @@ public final class Moves {
   private final List<InStep> listed = new ArrayList<>(0);
   private final Set<TableId> unlisted = new LinkedHashSet<>(0);
 
+  private final Map<TableId, DeletedKeys> unlistedDeletes = new LinkedHashMap<>(0);
+  private final MemoryAccount spare = new MemoryAccount();
+  private int listedDeletes;
   private boolean inherited;
 
   void add(int step, Move move) {
-    if (listed.size() < MAX_LISTED) {
+    boolean deletes = move instanceof Deleted;
+    if ((deletes ? listedDeletes : listed.size() - listedDeletes) < MAX_LISTED) {
       listed.add(new InStep(step, move));
+      listedDeletes += deletes ? 1 : 0;
+    } else if (deletes) {
+      unlistedDeletes
+          .computeIfAbsent(move.table(), _ -> new DeletedKeys(move.from()))
+          .add(move.from(), spare);
     } else {
       unlisted.add(move.table());
     }
@@ -61,12 +78,33 @@ public final class Moves {
     unlisted.add(table);
   }
 
-  /** Returns whether it is certain that no row has moved. */
-  public boolean isEmpty() {
-    return listed.isEmpty() && unlisted.isEmpty() && !inherited;
+  /** Returns whether it is certain that no row has left its key. */
+  boolean isEmpty() {
+    return listed.isEmpty() && areListedDeletes();
   }
 
-  /** Notes that the transaction began under an earlier leader, whose list is gone. */
+  /** Returns whether {@link #deleted} names every row that has left its key. */
+  public boolean areListedDeletes() {
+    return listed.size() == listedDeletes
+        && unlisted.isEmpty()
+        && unlistedDeletes.isEmpty()
+        && !inherited;
+  }
+
+  /**
+   * Returns whether a listed delete took the row of a lock. That lock is kept until the commit is
+   * applied, because only then does the history tell its next holder that the row is gone.
+   */
+  public boolean deleted(LockKey row) {
+    return listedDeletes > 0
+        && listed.stream()
+            .anyMatch(each ->
+                each.move() instanceof Deleted(TableId table, Bytes key)
+                    && table.value() == row.object()
+                    && key.equals(row.value()));
+  }
+
+  /** Notes that the list is of no use, as after a change of leader. */
   void inherit() {
     inherited = true;
   }
@@ -76,7 +114,13 @@ public final class Moves {
   }
 
   void undoAfter(int step) {
-    listed.removeIf(each -> each.step() > step);
+    while (!listed.isEmpty() && listed.getLast().step() > step) {
+      listedDeletes -= listed.removeLast().move() instanceof Deleted ? 1 : 0;
+    }
+    if (step == 0) {
+      unlistedDeletes.clear();
+      spare.close();
+    }
   }
 
   List<Move> listed() {
@@ -85,5 +129,9 @@ public final class Moves {
 
   Set<TableId> unlisted() {
     return unlisted;
+  }
+
+  Map<TableId, DeletedKeys> unlistedDeletes() {
+    return unlistedDeletes;
   }
 }

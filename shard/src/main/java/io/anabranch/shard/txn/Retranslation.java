@@ -3,42 +3,66 @@ package io.anabranch.shard.txn;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.TableRules;
-import io.anabranch.shard.role.Database;
 import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes an open transaction's writes again in the schema that has replaced theirs, or on the leader
  * that has restored them. It runs at the transaction's next request and a few rows at a time, so a
  * swap costs the same however much is pending.
+ *
+ * <p>Writes in memory are made again in their order. Staged ones can only be read in key order, in
+ * which they pass through states that never existed, so their unique values are checked afterwards.
+ * A further swap starts the work over, and each write then passes through the swaps that it lacks.
  */
 final class Retranslation {
   private static final int WRITES_PER_TURN = 256;
   private static final long BYTES_PER_TURN = 1 << 20;
 
+  private enum Phase {
+    STAGED,
+    IN_MEMORY,
+    CHECK
+  }
+
   private final Term term;
   private final Transactions transactions;
   private final ShardTransaction transaction;
-  private final List<Translation> swaps;
+  private final List<Translation> swaps = new ArrayList<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
 
-  /** Where the staged writes that are still to be made again begin, if any are. */
-  private @Nullable Bytes nextStaged;
+  /** How many of the swaps the staged writes from each piece on have passed, if any are staged. */
+  private final NavigableMap<Integer, Integer> passedFromPiece = new TreeMap<>();
 
-  private int firstOldPiece;
+  /** The same for the writes in memory that have passed any. */
+  private final IdentityHashMap<WriteSet.Write, Integer> passedInMemory = new IdentityHashMap<>();
+
+  private Phase phase = Phase.IN_MEMORY;
+
+  /** Where the phase goes on among the staged rows, or null if it has had the last. */
+  private @Nullable Bytes nextStaged;
 
   private Retranslation(Term term, Transactions transactions, ShardTransaction transaction) {
     this.term = term;
     this.transactions = transactions;
     this.transaction = transaction;
-    this.swaps = transaction.missedSwaps();
   }
 
   /** Returns what the transaction must wait for before it goes on, or null if it is up to date. */
@@ -46,18 +70,28 @@ final class Retranslation {
       Term term, Transactions transactions, ShardTransaction transaction) {
     if (transaction.needsTranslating()) {
       var retranslation = new Retranslation(term, transactions, transaction);
-      transaction.startTranslating(retranslation.done);
-      retranslation.setStagedWritesAside();
+      retranslation.setWritesAside();
       term.later(retranslation::turn);
     }
     return transaction.translating();
   }
 
-  private void setStagedWritesAside() {
+  private void setWritesAside() {
+    int passed = swaps.size();
+    if (phase == Phase.STAGED) {
+      // These are copies, and the scratch still has the writes that they were made from.
+      transaction.writes().clearMoved();
+    } else if (passed > 0) {
+      transaction.writes().inOrderMade().forEach(write -> passedInMemory.put(write, passed));
+    }
+    swaps.addAll(transaction.missedSwaps());
+    transaction.startTranslating(done);
+    phase = Phase.IN_MEMORY;
     StagedWrites staged = transaction.staging().writes();
     if (staged != null && !swaps.isEmpty()) {
+      phase = Phase.STAGED;
       nextStaged = Bytes.EMPTY;
-      firstOldPiece = staged.firstPiece();
+      passedFromPiece.put(staged.firstPiece(), passed);
       // The copy would bring back a transaction whose staged writes are half made.
       transactions.saves().erase(transaction);
       transactions.stager().setAside(transaction, staged);
@@ -66,11 +100,22 @@ final class Retranslation {
 
   private void turn() {
     try {
-      if (!redoStaged() && !redoInMemory()) {
+      if (!transaction.missedSwaps().isEmpty()) {
+        setWritesAside();
+      }
+      CompletableFuture<Void> move;
+      if (doSome()) {
+        move = transactions.stager().moveIfDue(transaction);
+      } else if (phase == Phase.CHECK || passedFromPiece.isEmpty()) {
         finish();
         return;
+      } else {
+        move = transactions.stager().moveRest(transaction);
+        if (move == null) {
+          phase = phase == Phase.STAGED ? Phase.IN_MEMORY : Phase.CHECK;
+          nextStaged = Bytes.EMPTY;
+        }
       }
-      CompletableFuture<Void> move = transactions.stager().moveIfDue(transaction);
       if (move == null) {
         term.later(this::turn);
       } else {
@@ -89,49 +134,86 @@ final class Retranslation {
     }
   }
 
-  /** Makes some of the staged writes again, in key order. Returns false if none was left. */
-  private boolean redoStaged() {
+  /** Returns false once the phase has nothing left to do. */
+  private boolean doSome() {
     StagedWrites staged = transaction.staging().writes();
-    if (staged == null || nextStaged == null) {
+    return switch (phase) {
+      case STAGED ->
+          staged != null
+              && forSomeRows(staged.withWritesFrom(passedFromPiece.firstKey()), this::redoStaged);
+      case IN_MEMORY -> redoInMemory();
+      case CHECK ->
+          staged != null
+              && staged.tables().stream().anyMatch(this::hasUniqueIndex)
+              && forSomeRows(staged, row -> access(row.table(), 0).requireUniqueAtEachStep(row));
+    };
+  }
+
+  private boolean forSomeRows(StagedWrites staged, Consumer<StagedRows.History> work) {
+    if (nextStaged == null) {
       return false;
     }
     StagedRows.Slice slice =
-        new StagedRows(staged.withWritesFrom(firstOldPiece), term.shard().store())
+        new StagedRows(staged, term.shard().store())
             .slice(nextStaged, WRITES_PER_TURN, BYTES_PER_TURN, true);
     nextStaged = slice.next();
-    for (StagedRows.History row : slice.rows()) {
-      for (RowVersion version : row.versions()) {
-        redo(version.origin().step(), new RowChange(row.table(), row.key(), null, version.after()));
-      }
-    }
+    slice.rows().forEach(work);
     return true;
   }
 
-  /** Returns false once the last is made. */
+  /** A row's versions are all made again at once, so its newest set replaces any earlier one. */
+  private void redoStaged(StagedRows.History row) {
+    Map.Entry<Integer, Integer> newest =
+        Objects.requireNonNull(
+            passedFromPiece.floorEntry(row.versions().getLast().origin().piece()));
+    for (RowVersion version : row.versions()) {
+      if (version.origin().piece() >= newest.getKey()) {
+        redo(version.origin().step(), row.table(), row.key(), version.after(), newest.getValue());
+      }
+    }
+  }
+
   private boolean redoInMemory() {
     for (int i = 0; i < WRITES_PER_TURN; i++) {
       WriteSet.Write write = transaction.writes().nextUntranslated();
       if (write == null) {
         return false;
       }
-      redo(write.step(), write.change());
+      RowChange change = write.change();
+      int passed = Objects.requireNonNullElse(passedInMemory.remove(write), 0);
+      redo(write.step(), change.table(), change.key(), change.after(), passed);
     }
     return true;
+  }
+
+  private void redo(int step, TableId table, Bytes key, @Nullable Bytes written, int passed) {
+    TableAccess access = access(table, step);
+    Bytes row =
+        written == null
+            ? null
+            : CrossedSwaps.translate(swaps.subList(passed, swaps.size()), access.rules(), written);
+    if (passedFromPiece.isEmpty()) {
+      access.write(key, access.current(key), row);
+    } else {
+      access.writeOutOfOrder(key, row);
+    }
+  }
+
+  private boolean hasUniqueIndex(TableId table) {
+    return term.database(transaction.database()).schema().findTable(table).stream()
+        .flatMap(found -> found.indexes().stream())
+        .anyMatch(Index::unique);
+  }
+
+  private TableAccess access(TableId table, int step) {
+    Schema schema = term.database(transaction.database()).schema();
+    TableRules rules = transactions.compiler().rules(transaction.database(), schema, table);
+    return new TableAccess(transactions, transaction, step, rules, term);
   }
 
   private void fail(SqlException reason) {
     transactions.doom(transaction, reason);
     finish();
-  }
-
-  private void redo(int step, RowChange change) {
-    Database database = term.database(transaction.database());
-    TableRules rules =
-        transactions.compiler().rules(transaction.database(), database.schema(), change.table());
-    Bytes row =
-        change.after() == null ? null : CrossedSwaps.translate(swaps, rules, change.after());
-    var access = new TableAccess(transactions, transaction, step, rules, term);
-    access.write(change.key(), access.current(change.key()), row);
   }
 
   private void finish() {

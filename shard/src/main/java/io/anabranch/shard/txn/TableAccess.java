@@ -1,5 +1,7 @@
 package io.anabranch.shard.txn;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
@@ -90,8 +92,7 @@ public final class TableAccess {
 
   /** Returns the same of a unique value, which any uncommitted row that took it has locked. */
   boolean isUnused(UniqueValue value) {
-    LockKey lock = LockKey.unique(transaction.database(), value.index(), value.value());
-    return transactions.locks().holder(lock) == null && !committed.has(value);
+    return transactions.locks().holder(lockOf(value)) == null && !committed.has(value);
   }
 
   /** Returns the row that a write to the key would replace. */
@@ -169,12 +170,7 @@ public final class TableAccess {
   }
 
   public void lockValue(UniqueValue value) {
-    transactions
-        .locks()
-        .acquire(
-            transaction,
-            LockKey.unique(transaction.database(), value.index(), value.value()),
-            step);
+    transactions.locks().acquire(transaction, lockOf(value), step);
   }
 
   /** Returns the key of a row that has the value. Only its lock makes the absence of one last. */
@@ -184,11 +180,7 @@ public final class TableAccess {
         staged == null
             ? committed.table()
             : new StagedTable(committed.table(), table, staged, () -> rules);
-    try (RowCursor entries = rows.scanIndex(value.index(), value.entries(), false)) {
-      while (entries.next()) {
-        candidates.add(rules.key(entries.value()));
-      }
-    }
+    candidates.addAll(keysIn(rows, value));
     return candidates.stream()
         .filter(key -> rules.uniqueValues(current(key)).contains(value))
         .findFirst()
@@ -217,6 +209,12 @@ public final class TableAccess {
     transaction.moves().add(step, new Moves.Rekeyed(table, key, newKey));
   }
 
+  /** Deletes a locked row. */
+  public void delete(Bytes key, Bytes before) {
+    write(key, before, null);
+    transaction.moves().add(step, new Moves.Deleted(table, key));
+  }
+
   /** Deletes a locked row, which its caller will insert on another shard. */
   public void depart(Bytes key, Bytes before, int toShard) {
     boolean committedAsItIs = staged == null && transaction.writes().find(table, key) == null;
@@ -230,9 +228,71 @@ public final class TableAccess {
   }
 
   /** Replaces, makes or deletes a locked row. */
-  public void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+  void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     claimUniqueValues(key, before, after);
     transaction.writes().put(step, new RowChange(table, key, before, after), trees);
+  }
+
+  /**
+   * Makes a write of a large transaction again, perhaps before those of earlier steps. Such a step
+   * may turn out to need the same unique value, so the lock is given to the first of all.
+   */
+  void writeOutOfOrder(Bytes key, @Nullable Bytes after) {
+    Bytes before = current(key);
+    int firstStep =
+        Math.min(step, Objects.requireNonNull(transaction.staging().writes()).lowestStep());
+    for (UniqueValue value :
+        Sets.symmetricDifference(
+            ImmutableSet.copyOf(rules.uniqueValues(before)),
+            ImmutableSet.copyOf(rules.uniqueValues(after)))) {
+      transactions.locks().acquire(transaction, lockOf(value), firstStep);
+    }
+    transaction.writes().put(step, new RowChange(table, key, before, after), trees);
+  }
+
+  /**
+   * Fails if a staged row took a value that another row had at the end of the same step. A rollback
+   * to a savepoint may bring back the end of any step. All writes must be staged.
+   */
+  void requireUniqueAtEachStep(StagedRows.History row) {
+    StagedRows own = Objects.requireNonNull(staged);
+    List<UniqueValue> had = rules.uniqueValues(row.versions().getFirst().before());
+    for (RowVersion version : row.versions()) {
+      List<UniqueValue> has = rules.uniqueValues(version.after());
+      for (UniqueValue value : has) {
+        if (!had.contains(value)) {
+          List<Bytes> holders = keysIn(committed.table(), value);
+          holders.addAll(own.everIndexed(value.index(), value.entries()));
+          for (Bytes key : holders) {
+            if (!key.equals(row.key())
+                && rules.uniqueValues(asOf(own, key, version.origin().step())).contains(value)) {
+              throw Violations.unique(
+                  rules, value.index(), Objects.requireNonNull(version.after()));
+            }
+          }
+        }
+      }
+      had = has;
+    }
+  }
+
+  private @Nullable Bytes asOf(StagedRows own, Bytes key, int lastStep) {
+    RowVersion write = own.writeThrough(table, key, lastStep);
+    return write == null ? committed.get(key) : write.after();
+  }
+
+  private List<Bytes> keysIn(TableReader rows, UniqueValue value) {
+    var keys = new ArrayList<Bytes>();
+    try (RowCursor entries = rows.scanIndex(value.index(), value.entries(), false)) {
+      while (entries.next()) {
+        keys.add(rules.key(entries.value()));
+      }
+    }
+    return keys;
+  }
+
+  private LockKey lockOf(UniqueValue value) {
+    return LockKey.unique(transaction.database(), value.index(), value.value());
   }
 
   private void requireFree(Bytes key, Bytes row) {

@@ -75,7 +75,8 @@ public final class Transactions {
     this.stager = new Stager(term, locks, stagedLocks, compiler);
     this.earlyReleases = new EarlyReleases(term, locks, stranded -> doom(stranded, stranded()));
     this.saves = new Saves(term, earlyReleases);
-    this.moveHistory = new MoveHistory(term.shard().store().appliedIndex());
+    this.moveHistory =
+        new MoveHistory(term.shard().store().appliedIndex(), term.shard().versions()::oldestIndex);
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
@@ -307,9 +308,9 @@ public final class Transactions {
     Moves moves = transaction.moves();
     if (transaction.stage() != Stage.ENDED && !moves.isEmpty()) {
       if (moves.isInherited()) {
-        // Any row that it deleted may have moved.
+        // Any row that it replaced may have left its key to another.
         transaction.writes().changes().stream()
-            .filter(change -> change.after() == null)
+            .filter(change -> change.before() != null)
             .forEach(change -> moves.addUnlisted(change.table()));
         StagedWrites staged = transaction.staging().writes();
         if (staged != null) {
@@ -409,7 +410,7 @@ public final class Transactions {
   public void swapped(DatabaseId database, SchemaChange change) {
     Schema schema = term.database(database).schema();
     var translation = new Translation(change);
-    crossedSwaps.swapped(database);
+
     for (ShardTransaction transaction : all()) {
       if (transaction.database().equals(database)
           && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
@@ -432,6 +433,10 @@ public final class Transactions {
                     && !translation.keepsKeys(new TableId(held.key().object()))));
     for (ShardTransaction transaction : translated) {
       Prepared record = term.state().prepared().get(transaction.id());
+      if (!transaction.moves().isEmpty()) {
+        // Its list may be in keys of the old schema, and a rider has no stamp to order it by.
+        transaction.moves().inherit();
+      }
       if (record != null) {
         restore(transaction, record);
       }
@@ -440,11 +445,13 @@ public final class Transactions {
 
   public void close() {
     stagedLocks.close();
+    moveHistory.close();
     for (ShardTransaction transaction : all.values()) {
       ShardTransaction.Running statement = transaction.statement();
       if (statement != null) {
         statement.abandon();
       }
+      transaction.moves().undoAfter(0);
       transaction.memory().close();
     }
   }
@@ -466,10 +473,6 @@ public final class Transactions {
     }
     if (resets && transaction.holdsLocks()) {
       doom(transaction, overtakenByReset());
-    } else if (transaction.translating() != null) {
-      doom(
-          transaction,
-          overtaken("The schema changed twice while its writes were being translated."));
     } else if (!transaction.holdsLocks()) {
       transaction.forgetTables();
     } else if (!transaction.tables().stream().allMatch(translation::keepsKeys)) {

@@ -178,7 +178,7 @@ public final class WriteSet {
 
   /** Sets every write aside, to be made again one by one in a new schema. */
   void startTranslating() {
-    untranslated.addAll(journal);
+    journal.reversed().forEach(untranslated::addFirst);
     clearTranslated();
   }
 

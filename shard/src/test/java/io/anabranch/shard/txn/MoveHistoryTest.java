@@ -9,6 +9,7 @@ import io.anabranch.shard.txn.MoveHistory.At;
 import io.anabranch.shard.txn.MoveHistory.Fate;
 import io.anabranch.shard.txn.MoveHistory.Gone;
 import io.anabranch.shard.txn.MoveHistory.Since;
+import io.anabranch.shard.txn.MoveHistory.Unsure;
 import io.anabranch.shard.txn.Moves.Departed;
 import io.anabranch.shard.txn.Moves.Move;
 import io.anabranch.shard.txn.Moves.Rekeyed;
@@ -24,7 +25,7 @@ class MoveHistoryTest {
   private static final long START = 10;
   private static final long STAMP = 5;
 
-  private final MoveHistory history = new MoveHistory(START);
+  private final MoveHistory history = new MoveHistory(START, () -> Long.MAX_VALUE);
 
   @Test
   void aRowIsFollowedThroughTheCommitsAfterItWasFound() {
@@ -105,7 +106,7 @@ class MoveHistoryTest {
 
   @Test
   void theOldestMovesAreForgottenAndSaidToBe() {
-    String padding = "x".repeat((int) MoveHistory.MAX_BYTES / 10);
+    String padding = "x".repeat((int) MoveHistory.ASSURED_BYTES / 10);
     for (int step = 1; step <= 10; step++) {
       commit(START + step, rekeyed(padding + step, padding + (step + 1)));
     }
@@ -113,6 +114,58 @@ class MoveHistoryTest {
     assertThat(history.isCompleteSince(START, DATABASE, TABLE)).isFalse();
     assertThat(history.isCompleteSince(START + 7, DATABASE, TABLE)).isTrue();
     assertThat(fate(START + 7, padding + 8)).isEqualTo(at(padding + 11));
+  }
+
+  @Test
+  void aDeletedRowIsGoneThoughAnotherMovesOnFromItsKey() {
+    commit(11, deleted("a"));
+    commit(12, rekeyed("a", "b"));
+
+    assertThat(fate(10, "a")).isEqualTo(Gone.DELETED);
+    assertThat(fate(11, "a")).isEqualTo(at("b"));
+  }
+
+  @Test
+  void aCommitOfManyDeletesCastsDoubtOnTheirKeysOnly() {
+    commit(11, deletes(0, 3 * Moves.MAX_LISTED));
+
+    assertThat(history.isCompleteSince(10, DATABASE, TABLE)).isTrue();
+    assertThat(fate(10, "row0")).isEqualTo(Gone.DELETED);
+    assertThat(fate(10, "row2000")).isEqualTo(new Unsure(Bytes.utf8("row2000")));
+    assertThat(fate(10, "row2000 and a half")).isEqualTo(at("row2000 and a half"));
+    assertThat(fate(11, "row2000")).isEqualTo(at("row2000"));
+  }
+
+  @Test
+  void aCommitOfVeryManyDeletesCastsDoubtOnTheirRange() {
+    commit(11, deletes(0, Moves.MAX_LISTED + DeletedKeys.MAX_FINGERPRINTS + 1));
+
+    assertThat(fate(10, "row2000 and a half")).isInstanceOf(Unsure.class);
+    assertThat(fate(10, "other")).isEqualTo(at("other"));
+  }
+
+  @Test
+  void deletesAreKeptForAsLongAsAStatementFollowsItsRows() {
+    history.follow(START);
+    for (int i = 0; i < 20; i++) {
+      commit(11 + i, deletes(i * 1000, (i + 1) * 1000));
+    }
+    history.trim();
+    assertThat(fate(START, "row0")).isEqualTo(Gone.DELETED);
+    assertThat(fate(START, "other")).isEqualTo(at("other"));
+
+    history.unfollow(START);
+    history.trim();
+    assertThat(fate(START, "row0")).isInstanceOf(Unsure.class);
+    assertThat(history.isCompleteSince(START, DATABASE, TABLE)).isTrue();
+  }
+
+  private static Move deleted(String key) {
+    return new Moves.Deleted(TABLE, Bytes.utf8(key));
+  }
+
+  private static Move[] deletes(int from, int to) {
+    return IntStream.range(from, to).mapToObj(row -> deleted("row" + row)).toArray(Move[]::new);
   }
 
   private void commit(long index, Move... made) {

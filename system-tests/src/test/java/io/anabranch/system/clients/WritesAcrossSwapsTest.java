@@ -226,6 +226,16 @@ class WritesAcrossSwapsTest {
     assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM narrowed")).containsExactly("4");
   }
 
+  @Test
+  void aCopyFailsIfItsTableIsDroppedBeforeItsFirstRow() throws Exception {
+    tables.put("dropped", Edit.NEW_TABLE);
+    createTables();
+    Client client = client("dropped");
+    client.run(List.of(copy()));
+    merge("drop", Edit.NEW_TABLE.ddl.replace("@", "dropped"));
+    Sql.assertFails("40001", "was dropped", () -> client.run(List.of("+5", ".")));
+  }
+
   private void start(Edit edit, Write write) throws SQLException {
     int steps = write.steps.size();
     String twin = name(edit, write + "_" + steps);

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.client.ReadPoint;
-import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
-import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import java.util.List;
@@ -114,10 +112,8 @@ class ReadPointTest extends ShardsTest {
    */
   private void restart(int shard) {
     // A replica that had not applied the fence would take the snapshot anew after its restart.
-    long newest;
-    try (Result read = session.execute(t.scan(shard).plan(), t.scan(shard).shards())) {
-      newest = ((Begun.ByQuery) read.foundOn(shard)).logIndex();
-    }
+    t.scan(shard).rows(session);
+    long newest = shards.status(shards.leader(shard)).appliedIndex();
     shards.until(() ->
         shards.replicas(shard).stream()
             .allMatch(replica -> shards.status(replica).appliedIndex() >= newest));

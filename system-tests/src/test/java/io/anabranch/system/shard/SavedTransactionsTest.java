@@ -65,6 +65,20 @@ class SavedTransactionsTest extends ShardsTest {
   }
 
   @Test
+  void aStatementThatWaitedStartsAgainIfASavedTransactionExchangedItsRowsKeys() {
+    Transaction transaction = session.begin();
+    t.set(0, 1, "id", "0").count(transaction);
+    t.set(0, 2, "id", "1").count(transaction);
+    t.set(0, 0, "id", "2").count(transaction);
+    shards.changeLeader(0);
+    var waiter = shards.spawn(() -> t.deleteAll(0).count(shards.session()));
+    untilWaiting(0, 1);
+    transaction.commit();
+
+    assertThatThrownBy(waiter::join).hasMessageContaining("concurrent change of a primary key");
+  }
+
+  @Test
   void aUniqueValueStaysTaken() {
     shards.alter("CREATE UNIQUE INDEX ON t (k, v)");
     TestTable table = shards.table("t");

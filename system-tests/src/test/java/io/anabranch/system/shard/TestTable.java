@@ -103,6 +103,11 @@ final class TestTable {
     return onRow(new Operation.Delete(source(), List.of()), shard, id);
   }
 
+  Statement deleteAll(int shard) {
+    Plan plan = new Plan(version, new Operation.Delete(source(), List.of()), List.of());
+    return new Statement(plan, Map.of(shard, arguments(plan)));
+  }
+
   Statement get(int shard, long id) {
     return onRow(select(Locking.NONE), shard, id);
   }
