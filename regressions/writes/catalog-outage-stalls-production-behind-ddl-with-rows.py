@@ -4,7 +4,7 @@ Trigger: the catalog stops (SIGSTOP) while one client commits `CREATE TABLE` tog
 Right: other clients' statements on another table, `accounts`, go on at once.
 With `control` the transaction holds the same DDL and no row.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -9,7 +9,7 @@ The COPY sends its rows after `merge apply` has returned.
 Right: the COPY fails with 40001, so that the client runs it again; or it succeeds and its rows can be read.
 The control merges with --keep 0, where the COPY does get 40001.
 
-Status: open
+Status: fixed
 """
 
 import threading

@@ -6,7 +6,7 @@ Another client clears out the others: DELETE FROM prices WHERE version <> (SELEC
 Right: at every instant the newest rows are the current ones, so they are never deleted, as in PostgreSQL.
 Control: the two clients take turns. With the argument `postgres` the same race runs on PostgreSQL.
 
-Status: open
+Status: fixed
 """
 
 import sys

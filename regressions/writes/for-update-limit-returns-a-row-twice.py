@@ -5,7 +5,7 @@ Trigger: a transaction moves each stop of a route one place on (B from 2 to 3, A
 Right: A at 2 and B at 3, as in PostgreSQL.
 Control: the same query without LIMIT. With the argument `postgres` it runs on PostgreSQL.
 
-Status: open
+Status: fixed
 """
 
 import sys

@@ -6,7 +6,7 @@ UNIQUE (account, reference). The import runs another statement, rolls back to th
 Right: 40001 or 23505, as a small transaction gets. Production never holds two rows with one unique value.
 Control: the same with 100 rows.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -6,7 +6,7 @@ While it is open, a merge adds a nullable column.
 Right: it commits.
 Control: the same with 100 rows.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

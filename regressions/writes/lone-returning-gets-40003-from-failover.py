@@ -5,7 +5,7 @@ Trigger: four clients loop on UPDATE ... RETURNING 2 MB, each on one shard. The 
 Right: no error.
 Control: they return 0.5 MB.
 
-Status: open
+Status: fixed
 """
 
 import threading

@@ -6,7 +6,7 @@ It then writes what it read, plus one.
 Right: 40001. The row keeps its 500 cents.
 Control: one merge does both.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

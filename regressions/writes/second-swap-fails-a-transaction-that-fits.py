@@ -5,7 +5,7 @@ Trigger: a transaction inserts 200,000 rows. Two merges each add a nullable colu
 is idle, and the second while its COMMIT runs. No node fails.
 Right: the COMMIT succeeds. With `control` the second merge swaps just before the COMMIT.
 
-Status: open
+Status: fixed
 """
 
 import threading

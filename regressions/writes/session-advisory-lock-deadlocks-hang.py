@@ -7,7 +7,7 @@ the other holds the row and wants the lock; (3) one session takes pg_advisory_xa
 Right: 40P01 in (1) and (2); no wait in (3); in (4) the transaction keeps the lock.
 Control: transaction locks alone. With the argument `postgres` it runs on PostgreSQL.
 
-Status: open
+Status: fixed
 """
 
 import sys

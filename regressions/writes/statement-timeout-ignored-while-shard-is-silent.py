@@ -6,7 +6,7 @@ Another SELECT is cancelled after 1 s. None of them can have committed anything.
 Right: 57014 after about 1 s. The script allows 10 s.
 Control: the node runs, and the statements wait for a row lock.
 
-Status: open
+Status: fixed
 """
 
 import signal

@@ -4,7 +4,7 @@ Trigger: their WHERE calls random(), as in a rollout to 10% of the users or the 
 Right: `random() < p` picks about p of the rows. The bounds below are over ten standard deviations wide.
 The control picks by a hash of the key.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

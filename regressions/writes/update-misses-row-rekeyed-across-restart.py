@@ -6,7 +6,7 @@ Another client updates one of the rows by name and waits for its lock. The trans
 Right: UPDATE 1. The row exists and matches at every instant.
 Control: no restart.
 
-Status: open
+Status: fixed
 """
 
 import signal

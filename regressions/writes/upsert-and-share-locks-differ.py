@@ -4,7 +4,7 @@ Promise: READ COMMITTED with row locks as in PostgreSQL; anything unsupported gi
 Each case has two sessions, and gives the outcome of its last statement. Right: PostgreSQL's outcome, or 0A000 on the way.
 Control: nearby cases that agree.
 
-Status: open
+Status: fixed
 """
 
 import io

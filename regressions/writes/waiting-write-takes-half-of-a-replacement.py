@@ -6,7 +6,7 @@ of the invoice's lines starts meanwhile and waits for it.
 Right: the waiter changes none of the new lines, as in PostgreSQL, or all four. Never some of them.
 Control: the new lines have the numbers 11-14. With the argument `postgres` it runs on PostgreSQL.
 
-Status: open
+Status: fixed
 """
 
 import sys

@@ -5,7 +5,7 @@ Trigger: the statement names lines 1, 2 and 3 and waits for the lock of line 2. 
 Right: it takes line 2 alone, as in PostgreSQL, or all three. Never line 3 without line 1.
 Control: `line BETWEEN 1 AND 3` in place of `line IN (1, 2, 3)`. With the argument `postgres` it runs on PostgreSQL.
 
-Status: open
+Status: fixed
 """
 
 import sys

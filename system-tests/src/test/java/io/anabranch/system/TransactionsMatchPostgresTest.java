@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -22,10 +24,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Runs the same transactions, alone and against each other, here and in PostgreSQL. */
 class TransactionsMatchPostgresTest {
@@ -107,6 +111,9 @@ class TransactionsMatchPostgresTest {
         "1 UPDATE t SET id = 3 WHERE v = 20; 1 UPDATE t SET id = 2 WHERE v = 10; 2& SELECT id, v FROM t ORDER BY v LIMIT 10 FOR UPDATE; 1 COMMIT; 2&",
         "1 UPDATE t SET v = 51 WHERE k = 4; 1 INSERT INTO t VALUES (1, 9, 9, 51); 2& DELETE FROM t WHERE k = 1 AND v <> (SELECT v FROM t WHERE k = 4 FOR UPDATE) - 1; 1 COMMIT; 2&",
         "1 INSERT INTO t VALUES (1, 1, 5, 5) ON CONFLICT (k, id) DO UPDATE SET v = 0 WHERE false; 1 UPDATE t SET v = 0 WHERE k = 1 AND id = 2; 2& UPDATE t SET v = 1 WHERE k = 1 AND id = 1; 1 COMMIT; 2&",
+        "1 SAVEPOINT s; 1 UPDATE t SET v = 0; 2& UPDATE t SET v = v + 1; 1 SELECT 1 / (v - v) FROM t; 2&",
+        "1 SELECT pg_advisory_xact_lock(1); 2& SELECT pg_advisory_lock(1); 1 SELECT pg_advisory_lock(1); 1 COMMIT; 1 SELECT pg_advisory_unlock(1); 2&; 2 SELECT pg_advisory_unlock(1)",
+        "1 SELECT pg_advisory_lock(2); 1 SELECT pg_advisory_xact_lock(2); 1 SELECT pg_advisory_unlock(2); 2 SELECT pg_try_advisory_lock(2); 2& SELECT pg_advisory_xact_lock(2); 1 COMMIT; 2&",
         "1 UPDATE t SET k = k + 10; 2& UPDATE t SET v = v + 1; 1 COMMIT; 2&",
         "1 UPDATE t SET v = 0; 1 INSERT INTO t SELECT n, 9, 9, 9 FROM generate_series(1, 8) n; 2& DELETE FROM t; 1 COMMIT; 2&",
         "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",
@@ -186,6 +193,57 @@ class TransactionsMatchPostgresTest {
       // The bounds are seven standard deviations from a half, and ten from a quarter.
       assertThat(outcome(connection, named(sql, table)).chars().filter(c -> c == ' ').count())
           .isBetween(390L, 610L);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT pg_advisory_lock(11), SELECT pg_advisory_lock(12)",
+    "SELECT pg_advisory_lock(13), UPDATE t SET v = 0"
+  })
+  void aDeadlockThroughASessionsAdvisoryLockFailsOneStatement(String one, String other)
+      throws Exception {
+    String table = "t" + TABLES.incrementAndGet();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection first = cluster.connect(TestCluster.PRODUCTION);
+        Connection second = cluster.connect(TestCluster.PRODUCTION)) {
+      create(first, table);
+      outcome(first, named("BEGIN; " + one, table));
+      outcome(second, named("BEGIN; " + other, table));
+      var outcomes = new ArrayList<Future<String>>();
+      Map.of(first, other, second, one)
+          .forEach((connection, sql) ->
+              outcomes.add(
+                  threads.submit(() -> {
+                    String outcome = outcome(connection, named(sql, table));
+                    outcome(connection, "ROLLBACK; SELECT pg_advisory_unlock_all()");
+                    return outcome;
+                  })));
+
+      assertThat(
+              List.of(
+                  outcomes.getFirst().get(30, TimeUnit.SECONDS),
+                  outcomes.getLast().get(30, TimeUnit.SECONDS)))
+          .filteredOn(outcome -> outcome.startsWith("error"))
+          .containsExactly("error 40P01");
+    }
+  }
+
+  @Test
+  void theIsolationLevelIsFixedByACopyAndByDdl() throws Exception {
+    String table = "t" + TABLES.incrementAndGet();
+    String change = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ";
+    try (Connection connection = cluster.connect(TestCluster.PRODUCTION)) {
+      create(connection, table);
+      outcome(connection, "BEGIN");
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn(named("COPY t FROM STDIN", table), new StringReader("9\t9\t9\t9\n"));
+      assertThat(outcome(connection, change)).isEqualTo("error 25001");
+
+      outcome(connection, "ROLLBACK; BEGIN; CREATE TABLE never (k int PRIMARY KEY)");
+      assertThat(outcome(connection, change)).isEqualTo("error 25001");
     }
   }
 

@@ -171,7 +171,9 @@ final class PlanRunner {
     if (plan.writes()) {
       work.noteWrite();
     }
-    if (!mayCommitItself || plan.effect() != Planned.Effect.WRITES_AT_ONCE) {
+    if (!mayCommitItself
+        || plan.effect() != Planned.Effect.WRITES_AT_ONCE
+        || session.advisoryLocks().anyHeld()) {
       work.transaction();
     }
   }

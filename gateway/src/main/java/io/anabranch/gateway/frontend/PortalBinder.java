@@ -42,8 +42,10 @@ final class PortalBinder {
     }
     session.cancellation().start(session.settings().statementTimeout());
     session.advisoryLocks().requireStillHeld();
-    portal.workAhead(
-        () -> portal.start(() -> plans.start(portal, statement, session.work().isEmpty())));
+    // More statements may follow before the batch ends, and locks must last until then.
+    boolean alone =
+        session.work().isEmpty() && statement.plan(session).effect() == Planned.Effect.READS;
+    portal.workAhead(() -> portal.start(() -> plans.start(portal, statement, alone)));
   }
 
   private void check(Portal portal, SharedStatement statement, Planned plan) {

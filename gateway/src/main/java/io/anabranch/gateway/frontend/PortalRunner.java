@@ -225,11 +225,13 @@ final class PortalRunner {
       work.requireNoBlock(ddl.tag() + " CONCURRENTLY");
     }
     work.addDdl(parsed, alone);
+    session.isolation().statementStarts(alone);
     return new Portal.Started(Outcome.done(ddl.tag()), null);
   }
 
   private Portal.Started copyIn(Copy.In copy) {
     work.requireWritable("COPY FROM");
+    session.isolation().statementStarts(false);
 
     work.noteWrite();
     return copied(new CopyIn(session, copy).run(input, output));

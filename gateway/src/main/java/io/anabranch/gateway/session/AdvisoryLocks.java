@@ -9,16 +9,18 @@ import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Operation;
+import io.anabranch.protocol.sql.Operation.Advisory;
+import io.anabranch.protocol.sql.Operation.Advisory.Purpose;
 import io.anabranch.protocol.sql.Plan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * PostgreSQL's advisory locks, with which migration tools keep out of each other's way. Each is a
  * row lock on one shard, so it holds across gateways. A lock of the session has a transaction to
- * itself.
+ * itself, and every transaction that commits meanwhile takes that lock too.
  */
 public final class AdvisoryLocks {
   private static final int SHARD = 0;
@@ -36,7 +38,7 @@ public final class AdvisoryLocks {
   }
 
   public boolean lockForTransaction(List<Object> key, boolean wait) {
-    return held.containsKey(key) || lock(session.work().transaction(), key, wait);
+    return lock(session.work().transaction(), key, new Advisory(wait, Purpose.TRANSACTION));
   }
 
   public boolean lockForSession(List<Object> key, boolean wait) {
@@ -51,7 +53,7 @@ public final class AdvisoryLocks {
     }
     Transaction transaction = shards.begin();
     try {
-      if (lock(transaction, key, wait)) {
+      if (lock(transaction, key, new Advisory(wait, Purpose.SESSION))) {
         held.put(key, new Held(transaction, 1));
       }
       return held.containsKey(key);
@@ -83,18 +85,30 @@ public final class AdvisoryLocks {
   public void requireStillHeld() {
     for (Held lock : held.values()) {
       try {
-        probe(lock.transaction());
+        // A shard refuses any statement of a transaction whose locks it no longer has.
+        acquire(lock.transaction(), List.of(), new Advisory(false, Purpose.SESSION));
       } catch (SqlException e) {
         if (e.state() != SqlState.SERIALIZATION_FAILURE) {
           throw e;
         }
-        throw new FatalException(
-            new SqlException(
-                SqlState.CONNECTION_FAILURE,
-                "terminating connection because its advisory locks were lost",
-                e.getMessage(),
-                "Connect again, and take the locks again."));
+        throw lost(e.getMessage());
       }
+    }
+  }
+
+  public boolean anyHeld() {
+    return !held.isEmpty();
+  }
+
+  /**
+   * Gives a transaction that is about to commit the session's locks, or ends the session if one is
+   * lost. The commit then either fails, or comes before anything that their next holder does.
+   */
+  void bindTo(Transaction committing) {
+    List<Bytes> keys = held.keySet().stream().map(AdvisoryLocks::encode).sorted().toList();
+    if (!keys.isEmpty()
+        && acquire(committing, keys, new Advisory(true, Purpose.COMMIT)) < keys.size()) {
+      throw lost("The transaction was rolled back.");
     }
   }
 
@@ -103,28 +117,32 @@ public final class AdvisoryLocks {
     held.clear();
   }
 
-  /** A shard refuses any statement of a transaction whose locks it no longer has. */
-  private void probe(Transaction transaction) {
+  private static FatalException lost(@Nullable String detail) {
+    return new FatalException(
+        new SqlException(
+            SqlState.CONNECTION_FAILURE,
+            "terminating connection because its advisory locks were lost",
+            detail,
+            "Connect again, and take the locks again."));
+  }
+
+  private static Bytes encode(List<Object> key) {
+    return Bytes.utf8(key.toString());
+  }
+
+  private boolean lock(Transaction transaction, List<Object> key, Advisory how) {
+    return acquire(transaction, List.of(encode(key)), how) == 1;
+  }
+
+  private long acquire(Transaction transaction, List<Bytes> keys, Advisory how) {
     while (true) {
-      try {
-        acquire(transaction, List.of(), false);
-        return;
+      Plan plan = new Plan(session.database().schema().version(), how, List.of());
+      Arguments arguments = plan.arguments(List.of(), session.work().environment()).withKeys(keys);
+      try (Result result = transaction.execute(plan, Map.of(SHARD, arguments))) {
+        return result.count();
       } catch (StaleSchemaException _) {
         session.cancellation().check();
       }
-    }
-  }
-
-  private boolean lock(Transaction transaction, List<Object> key, boolean wait) {
-    return acquire(transaction, List.of(Bytes.utf8(key.toString())), wait) == 1;
-  }
-
-  private long acquire(Transaction transaction, List<Bytes> keys, boolean wait) {
-    Plan plan =
-        new Plan(session.database().schema().version(), new Operation.Advisory(wait), List.of());
-    Arguments arguments = plan.arguments(List.of(), session.work().environment()).withKeys(keys);
-    try (Result result = transaction.execute(plan, Map.of(SHARD, arguments))) {
-      return result.count();
     }
   }
 }

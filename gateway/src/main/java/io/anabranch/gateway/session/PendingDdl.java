@@ -243,6 +243,7 @@ final class PendingDdl {
         new FirstRows(
             session.database().schema(), change, session.services().cluster().shardCount());
     newTables.written().forEach(table -> rows.add(table, newTables, session.settings().zone()));
+    session.advisoryLocks().bindTo(transaction);
     transaction.ride(boarding.switchId(), rows.byShard());
   }
 

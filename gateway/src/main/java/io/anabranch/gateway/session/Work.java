@@ -1,6 +1,7 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Environment;
@@ -237,17 +238,32 @@ public final class Work {
     SearchPath.requireHonoured((Ddl) statement.statement(), session, ddl::hasNamespace);
 
     if (alone) {
-      session
-          .services()
-          .schemaChanges()
-          .apply(
-              session,
-              List.of(new DdlRequests.Statement(statement.text(), current.get(Setting.TIME_ZONE))),
-              null)
-          .forEach(session::notice);
+      applyAlone(new DdlRequests.Statement(statement.text(), current.get(Setting.TIME_ZONE)));
     } else {
       ddl.add(statement, transaction == null ? Set.of() : transaction.writtenTables());
     }
+  }
+
+  private void applyAlone(DdlRequests.Statement statement) {
+    Transaction rider = session.advisoryLocks().anyHeld() ? transaction() : null;
+    List<SqlNotice> notices =
+        session
+            .services()
+            .schemaChanges()
+            .apply(
+                session,
+                List.of(statement),
+                rider == null
+                    ? null
+                    : boarding -> {
+                      session.advisoryLocks().bindTo(rider);
+                      rider.ride(boarding.switchId(), Map.of());
+                    });
+    if (rider != null) {
+      transaction = null;
+      rider.arrived();
+    }
+    notices.forEach(session::notice);
   }
 
   /** Returns whether DDL waits for the commit, so that names may mean more here than elsewhere. */
@@ -309,12 +325,13 @@ public final class Work {
     endTransaction();
   }
 
-  /** Records an error. Locks are given up at once, unless a savepoint may still need them. */
+  /** Records an error. The locks taken since the last savepoint are given up at once. */
   public void fail() {
     boolean inBlock = status != Status.IDLE;
     if (savepoints.isEmpty()) {
       rollback();
     } else {
+      undoTo(savepoints.getLast().mark());
       use(savepoints.getLast().current());
     }
     status = inBlock ? Status.FAILED : Status.IDLE;
@@ -353,6 +370,9 @@ public final class Work {
 
   /** Commits what the shards hold, and leaves the rest of the work open. */
   public void commitRows() {
+    if (transaction != null && wroteRows) {
+      session.advisoryLocks().bindTo(transaction);
+    }
     Transaction ending = transaction;
     transaction = null;
     if (ending != null) {
@@ -361,7 +381,8 @@ public final class Work {
   }
 
   private void commitDdl() {
-    Transaction rider = ddl.hasRows() ? transaction() : transaction;
+    Transaction rider =
+        ddl.hasRows() || session.advisoryLocks().anyHeld() ? transaction() : transaction;
     if (ddl.commit(rider)) {
       transaction = null;
       Objects.requireNonNull(rider).arrived();

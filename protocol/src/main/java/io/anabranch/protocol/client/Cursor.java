@@ -40,12 +40,12 @@ final class Cursor {
 
   /** Waits for the first page, and returns a stamp that shows all that the query reads. */
   long stamp() {
-    return cluster.await(first).stamp();
+    return session.cancellation().await(first).stamp();
   }
 
   /** Waits for the next page. */
   Page next() {
-    Page page = session.database().pageOf(shard, cluster.await(ahead));
+    Page page = session.database().pageOf(shard, session.cancellation().await(ahead));
     if (page.cursorAt() != null) {
       session.cancellation().check();
       ahead = fetch(page.cursorAt());

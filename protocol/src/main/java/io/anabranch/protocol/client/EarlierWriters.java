@@ -12,10 +12,12 @@ import io.anabranch.protocol.sql.TransactionId;
  */
 final class EarlierWriters {
   private final ClusterClient cluster;
+  private final Cancellation cancellation;
   private final SetMultimap<TransactionId, Integer> shards = LinkedHashMultimap.create(1, 1);
 
-  EarlierWriters(ClusterClient cluster) {
+  EarlierWriters(ClusterClient cluster, Cancellation cancellation) {
     this.cluster = cluster;
+    this.cancellation = cancellation;
   }
 
   boolean isEmpty() {
@@ -36,7 +38,7 @@ final class EarlierWriters {
           .map(entry ->
               cluster.router().call(entry.getValue(), new AwaitEarlierWriters(entry.getKey())))
           .toList()
-          .forEach(cluster::await);
+          .forEach(cancellation::await);
       shards.clear();
     }
   }

@@ -35,6 +35,7 @@ public final class ReadPoint implements AutoCloseable {
   private static final Duration WAIT_FOR_UNNEEDED = Duration.ofSeconds(1);
 
   private final ClusterClient cluster;
+  private final Cancellation cancellation;
   private final SortedSet<Integer> shards;
   private final Map<Integer, CompletableFuture<Stamp>> confirmations = new TreeMap<>();
   private final Set<Integer> read = new HashSet<>();
@@ -42,14 +43,15 @@ public final class ReadPoint implements AutoCloseable {
   private boolean oneShard;
   private boolean closed;
 
-  private ReadPoint(ClusterClient cluster, Set<Integer> shards) {
-    this.cluster = cluster;
+  private ReadPoint(ShardSession session, Set<Integer> shards) {
+    this.cluster = session.cluster();
+    this.cancellation = session.cancellation();
     this.shards = new TreeSet<>(shards);
   }
 
   /** Returns a point that the shard chooses at the first query, which saves a round trip. */
-  static ReadPoint ofOneShard(ClusterClient cluster, int shard) {
-    var point = new ReadPoint(cluster, Set.of(shard));
+  static ReadPoint ofOneShard(ShardSession session, int shard) {
+    var point = new ReadPoint(session, Set.of(shard));
     point.oneShard = true;
     return point;
   }
@@ -60,11 +62,12 @@ public final class ReadPoint implements AutoCloseable {
    * @param possible the shards that may be read, the needed ones included
    */
   static ReadPoint ofShards(
-      ClusterClient cluster,
+      ShardSession session,
       Set<Integer> needed,
       Set<Integer> possible,
       IntFunction<ReadStamp> request) {
-    var point = new ReadPoint(cluster, possible);
+    var point = new ReadPoint(session, possible);
+    ClusterClient cluster = session.cluster();
     for (int shard : point.shards) {
       point.confirmations.put(shard, cluster.router().call(shard, request.apply(shard)));
     }
@@ -148,7 +151,7 @@ public final class ReadPoint implements AutoCloseable {
   void requireSchema(DatabaseClient database, long schemaVersion) {
     if (stamp == ReadAt.NEWEST) {
       var request = new ReadStamp(database.id(), schemaVersion, null);
-      choose(cluster.await(cluster.router().call(shards.first(), request)).value());
+      choose(cancellation.await(cluster.router().call(shards.first(), request)).value());
     }
     var request = new Fence(database.id(), stamp, schemaVersion);
     var fences = new TreeMap<Integer, CompletableFuture<Fenced>>();
@@ -159,7 +162,7 @@ public final class ReadPoint implements AutoCloseable {
       }
     }
     fences.forEach((shard, fence) -> {
-      Schema other = cluster.await(fence).otherSchema();
+      Schema other = cancellation.await(fence).otherSchema();
       if (other != null) {
         throw other.version() > schemaVersion
             ? new StaleSchemaException(database.learn(other))
@@ -186,7 +189,7 @@ public final class ReadPoint implements AutoCloseable {
   }
 
   private long confirmedStamp(int shard) {
-    return cluster.await(Objects.requireNonNull(confirmations.get(shard))).value();
+    return cancellation.await(Objects.requireNonNull(confirmations.get(shard))).value();
   }
 
   /** Sets the stamp, once. */

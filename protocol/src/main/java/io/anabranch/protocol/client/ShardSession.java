@@ -51,14 +51,15 @@ public final class ShardSession {
   private final DatabaseClient database;
   private final Cancellation cancellation;
   private final EarlierWriters earlierWriters;
+  private final List<TransactionId> open = new ArrayList<>(1);
   private @Nullable Duration lockTimeout;
   private SortedMap<Integer, Long> lastCommit = Collections.emptySortedMap();
 
   ShardSession(ClusterClient cluster, DatabaseClient database) {
     this.cluster = cluster;
     this.database = database;
-    this.cancellation = new Cancellation(cluster.router());
-    this.earlierWriters = new EarlierWriters(cluster);
+    this.cancellation = new Cancellation(cluster);
+    this.earlierWriters = new EarlierWriters(cluster, cancellation);
   }
 
   /** Runs a statement on the given shards, and commits it on all or none. */
@@ -73,7 +74,17 @@ public final class ShardSession {
       Map<Integer, Arguments> begun =
           point != null && plan.operation().findsAndLocks() ? point.findingRows(shards) : shards;
       var only = begun.entrySet().iterator().next();
-      return autocommit(plan, only.getKey(), only.getValue());
+      try {
+        return autocommit(plan, only.getKey(), only.getValue());
+      } catch (SqlException e) {
+        if (!StatementRequests.needsTransaction(e)) {
+          throw e;
+        }
+      } catch (RejectedRowException e) {
+        if (!StatementRequests.needsTransaction(e.error())) {
+          throw e;
+        }
+      }
     }
     for (int tries = 1; ; tries++) {
       try {
@@ -110,7 +121,7 @@ public final class ShardSession {
       return pointToLockAt(schemaVersion, needed, mayReadAny, indexes);
     }
     earlierWriters.await();
-    return ReadPoint.ofOneShard(cluster, mayReadAny ? 0 : needed.iterator().next());
+    return ReadPoint.ofOneShard(this, mayReadAny ? 0 : needed.iterator().next());
   }
 
   /** Returns such a point, as of which a statement may also find the rows that it locks. */
@@ -118,7 +129,7 @@ public final class ShardSession {
       long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
     earlierWriters.await();
     return ReadPoint.ofShards(
-            cluster,
+            this,
             needed,
             mayReadAny ? cluster.shards() : needed,
             _ -> new ReadStamp(database.id(), schemaVersion, null))
@@ -137,7 +148,7 @@ public final class ShardSession {
       Schema schema = database.schema();
       ReadPoint point =
           ReadPoint.ofShards(
-                  cluster,
+                  this,
                   cluster.shards(),
                   cluster.shards(),
                   _ -> new ReadStamp(database.id(), schema.version(), null))
@@ -157,7 +168,9 @@ public final class ShardSession {
   }
 
   public Transaction begin() {
-    return new Transaction(this);
+    TransactionId id = cluster.slots().take();
+    open.add(id);
+    return new Transaction(this, id);
   }
 
   /** Fails the running statement with 57014, and later ones until {@link #clearCancel}. */
@@ -201,7 +214,7 @@ public final class ShardSession {
     Answer answer;
     cancellation.watch(id, List.of(shard));
     try {
-      answer = awaitAutocommit(id, shard, statement(plan, arguments), seen);
+      answer = awaitAutocommit(id, shard, statement(plan, arguments, id), seen);
     } finally {
       cancellation.unwatch();
     }
@@ -281,7 +294,7 @@ public final class ShardSession {
                 database.id(),
                 plan.schemaVersion(),
                 statement(plan, Objects.requireNonNull(shards.get(shard))));
-    return ReadPoint.ofShards(cluster, shards.keySet(), shards.keySet(), request);
+    return ReadPoint.ofShards(this, shards.keySet(), shards.keySet(), request);
   }
 
   private static boolean isTooOld(RuntimeException failure) {
@@ -318,9 +331,21 @@ public final class ShardSession {
     }
   }
 
-  Statement statement(Plan plan, Arguments arguments) {
+  /** Returns a statement that waits for no lock. */
+  private Statement statement(Plan plan, Arguments arguments) {
     return new Statement(
-        database.id(), plan.schemaVersion(), plan.encoded(), arguments, lockTimeout);
+        database.id(), plan.schemaVersion(), plan.encoded(), arguments, null, List.of());
+  }
+
+  Statement statement(Plan plan, Arguments arguments, TransactionId in) {
+    var siblings = new ArrayList<>(open);
+    siblings.remove(in);
+    return new Statement(
+        database.id(), plan.schemaVersion(), plan.encoded(), arguments, lockTimeout, siblings);
+  }
+
+  void ended(TransactionId transaction) {
+    open.remove(transaction);
   }
 
   void committed(SortedMap<Integer, Long> positions) {

@@ -24,6 +24,7 @@ import io.anabranch.protocol.sql.StatementRequests.Rewind;
 import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.StatementRequests.Rollback;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import java.time.Duration;
@@ -53,6 +54,14 @@ public final class Transaction {
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
   public interface Running {
     Result await();
+  }
+
+  /** How a statement that locks goes to its shards. */
+  private enum Sending {
+    /** Two such statements lock in one order, and so cannot deadlock. */
+    IN_TURN,
+    AT_ONCE,
+    AT_ONCE_WITHOUT_WAITS
   }
 
   /** The transaction's part on one shard. */
@@ -87,10 +96,10 @@ public final class Transaction {
 
   private boolean ended;
 
-  Transaction(ShardSession session) {
+  Transaction(ShardSession session, TransactionId id) {
     this.session = session;
     this.cluster = session.cluster();
-    this.id = cluster.slots().take();
+    this.id = id;
   }
 
   public Result execute(Plan plan, Map<Integer, Arguments> shards) {
@@ -149,9 +158,38 @@ public final class Transaction {
       int number = ++steps;
       return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
     }
-    return shards.size() > 1 && plan.operation().findsAndLocks()
-        ? () -> findAndLock(plan, shards)
-        : lock(plan, shards, loads);
+    if (shards.size() > 1 && plan.operation().findsAndLocks()) {
+      return () -> findAndLock(plan, shards);
+    }
+    return plan.operation() instanceof Operation.Insert insert && insert.onConflict() == null
+        ? insert(plan, shards, loads)
+        : lock(plan, shards, loads, Sending.IN_TURN);
+  }
+
+  /**
+   * Inserts on all shards at once. Two statements with the same keys could then each get some and
+   * wait for the rest, so one that meets a lock is undone, and goes shard by shard. A load does not
+   * start over, since its other batches hold their keys in any case.
+   */
+  private Running insert(Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads) {
+    if (shards.size() == 1 || loads != null) {
+      return lock(plan, shards, loads, Sending.AT_ONCE);
+    }
+    Running atOnce = lock(plan, shards, null, Sending.AT_ONCE_WITHOUT_WAITS);
+    return () -> {
+      try {
+        return atOnce.await();
+      } catch (RejectedRowException e) {
+        if (e.error().state() != SqlState.LOCK_NOT_AVAILABLE) {
+          throw e;
+        }
+        return lockInTurn(plan, shards);
+      }
+    };
+  }
+
+  private Result lockInTurn(Plan plan, Map<Integer, Arguments> shards) {
+    return lock(plan, shards, null, Sending.IN_TURN).await();
   }
 
   /**
@@ -162,7 +200,7 @@ public final class Transaction {
   private Result updateAhead(Plan plan, Map<Integer, Arguments> shards, int keys) {
     int before = mark();
     try {
-      Result result = lock(plan, shards, null).await();
+      Result result = lockInTurn(plan, shards);
       if (result.count() == keys) {
         return result;
       }
@@ -173,23 +211,28 @@ public final class Transaction {
       }
     }
     session.earlierWriters().await();
-    return lock(plan, shards, null).await();
+    return lockInTurn(plan, shards);
   }
 
-  private Running lock(Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads) {
+  private Running lock(
+      Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads, Sending sending) {
     int number = ++steps;
     if (plan.operation().table() != null && !(plan.operation() instanceof Operation.Select)) {
       written.putIfAbsent(plan.operation().table(), number);
     }
     var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
-    shards.forEach((shard, arguments) ->
-        requests.put(
-            shard, new Execute(step(shard, number), session.statement(plan, arguments), origin)));
+    shards.forEach((shard, arguments) -> {
+      Statement statement = session.statement(plan, arguments, id);
+      requests.put(
+          shard,
+          new Execute(
+              step(shard, number),
+              sending == Sending.AT_ONCE_WITHOUT_WAITS ? statement.impatient() : statement,
+              origin));
+    });
     var calls = new HashMap<Integer, CompletableFuture<Answer>>();
-    // Other statements go shard by shard, so that two of them lock in one order and cannot
-    // deadlock.
-    if (plan.operation() instanceof Operation.Insert insert && insert.onConflict() == null) {
+    if (sending != Sending.IN_TURN) {
       requests.forEach((shard, request) -> calls.put(shard, send(shard, request)));
     }
     return () -> used(plan, finish(plan, number, requests, calls));
@@ -326,6 +369,7 @@ public final class Transaction {
       return;
     }
     ended = true;
+    session.ended(id);
     session.earlierWriters().remove(id);
     var calls = new ArrayList<CompletableFuture<Done>>();
     for (int shard : List.copyOf(parts.keySet())) {
@@ -356,7 +400,7 @@ public final class Transaction {
     // catches them, but may meet part of a transaction, so it serves only to hold them still.
     int before = mark();
     try {
-      lock(plan.lockingOnly(), shardByShard(shards), null).await();
+      lockInTurn(plan.lockingOnly(), shardByShard(shards));
       return atOneInstant(plan, shards);
     } catch (RuntimeException e) {
       rollbackTo(before);
@@ -375,7 +419,7 @@ public final class Transaction {
     if (shards.size() > 1) {
       point.fenceEarly(session.database(), plan.schemaVersion(), shards.keySet());
     }
-    return lock(plan, begun, null).await();
+    return lockInTurn(plan, begun);
   }
 
   /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
@@ -386,7 +430,7 @@ public final class Transaction {
       calls.put(shard, cluster.router().call(shard, new ReadSeen()));
     }
     calls.forEach((shard, call) -> {
-      var begun = new Begun.OnLowerShards(cluster.await(call).logIndex());
+      var begun = new Begun.OnLowerShards(session.cancellation().await(call).logIndex());
       started.computeIfPresent(shard, (_, arguments) -> arguments.begun(begun));
     });
     return started;
@@ -423,10 +467,10 @@ public final class Transaction {
   private Page awaitPage(
       Plan plan, int shard, Execute request, @Nullable CompletableFuture<Answer> sent) {
     session.cancellation().check();
-    Answer answer = cluster.await(sent == null ? send(shard, request) : sent);
+    Answer answer = awaitAnswer(sent == null ? send(shard, request) : sent);
     while (answer.reply() instanceof Reply.Running) {
       session.cancellation().check();
-      answer = cluster.await(send(shard, request));
+      answer = awaitAnswer(send(shard, request));
     }
     cluster.saw(shard, answer.seen());
     Page page = session.database().pageOf(shard, answer.reply());
@@ -451,6 +495,15 @@ public final class Transaction {
         && insert.onConflict() != null
         && !insert.onConflict().assignments().isEmpty()
         && !arguments.rows().isEmpty();
+  }
+
+  private Answer awaitAnswer(CompletableFuture<Answer> call) {
+    try {
+      return session.cancellation().await(call);
+    } finally {
+      // Nobody wants a statement that was given up to reach its shard later.
+      call.cancel(false);
+    }
   }
 
   private CompletableFuture<Answer> send(int shard, Execute request) {

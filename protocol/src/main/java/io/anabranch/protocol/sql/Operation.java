@@ -149,7 +149,19 @@ public sealed interface Operation {
 
   /** Locks keys that belong to no table until the transaction ends, and counts those it got. */
   @WireTag(0x6a9306)
-  record Advisory(boolean waits) implements Operation {
+  record Advisory(boolean waits, Purpose purpose) implements Operation {
+    /** One connection may hold a key for its session and for its transaction at once. */
+    public enum Purpose {
+      @WireTag(1)
+      TRANSACTION,
+      /** The transaction stands for the session, and does nothing else. */
+      @WireTag(2)
+      SESSION,
+      /** Like TRANSACTION, but it takes only keys that its session still holds. */
+      @WireTag(3)
+      COMMIT
+    }
+
     @Override
     public List<Type> resultTypes() {
       return List.of();

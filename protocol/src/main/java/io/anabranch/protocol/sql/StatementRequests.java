@@ -29,7 +29,19 @@ public final class StatementRequests {
 
   private static final String INDEX_UNFINISHED = "an index is still being built on this branch";
 
+  private static final String NEEDS_TRANSACTION = "the result is too large to log with its commit";
+
   private StatementRequests() {}
+
+  /** Returns the error of an {@link Autocommit} that was undone, and must run in a transaction. */
+  public static SqlException needsTransaction() {
+    return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, NEEDS_TRANSACTION);
+  }
+
+  public static boolean needsTransaction(SqlException error) {
+    return error.state() == SqlState.PROGRAM_LIMIT_EXCEEDED
+        && NEEDS_TRANSACTION.equals(error.getMessage());
+  }
 
   /** Returns the error of a statement that did nothing, because it needs such an index. */
   public static SqlException indexUnfinished() {
@@ -93,13 +105,21 @@ public final class StatementRequests {
    * An encoded {@link Plan} and its arguments.
    *
    * @param lockTimeout the longest wait for any one lock, or null for no limit
+   * @param siblings the other open transactions of its connection, which cannot go on while it
+   *     waits
    */
   public record Statement(
       DatabaseId database,
       long schemaVersion,
       Bytes plan,
       Arguments arguments,
-      @Nullable Duration lockTimeout) {}
+      @Nullable Duration lockTimeout,
+      List<TransactionId> siblings) {
+    /** Returns a copy that fails with 55P03 where this one would wait for a lock. */
+    public Statement impatient() {
+      return new Statement(database, schemaVersion, plan, arguments, Duration.ZERO, siblings);
+    }
+  }
 
   /**
    * What a gateway has seen, which it passes on with each write.

@@ -65,6 +65,7 @@ final class PastViews {
     return version(at.stamp()).undecided().stream()
         .filter(undecided ->
             undecided.prepared().database().equals(statement.database())
+                && !undecided.prepared().awaitsSwap()
                 && undecided.mayMeet(source, statement.arguments()))
         .toList();
   }

@@ -10,6 +10,7 @@ import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Operation.Locking;
 import io.anabranch.protocol.sql.Operation.OnConflict;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.CompiledPlan;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowWork {
   private static final int MAX_RESULT_BYTES = 96 << 20;
+
+  /** A statement that commits by itself logs its result, which the next leader may have to give. */
+  private static final int MAX_LOGGED_RESULT_BYTES = 1 << 20;
 
   private final ShardTransaction transaction;
   private final CompiledPlan plan;
@@ -265,6 +269,9 @@ final class RowWork {
   private void weigh(int bytes) {
     transaction.memory().add(bytes);
     resultBytes += bytes;
+    if (transaction.autocommit() && resultBytes > MAX_LOGGED_RESULT_BYTES) {
+      throw StatementRequests.needsTransaction();
+    }
     if (resultBytes > MAX_RESULT_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

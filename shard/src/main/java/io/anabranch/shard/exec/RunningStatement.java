@@ -12,6 +12,7 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.Scan;
@@ -88,6 +89,11 @@ final class RunningStatement implements ShardTransaction.Running {
     return statement.schemaVersion();
   }
 
+  @Override
+  public List<TransactionId> siblings() {
+    return statement.siblings();
+  }
+
   CompletableFuture<Reply> start() {
     transaction.statementStarted(this);
     guarded(this::prepare);
@@ -150,7 +156,9 @@ final class RunningStatement implements ShardTransaction.Running {
       return;
     }
     switch (plan) {
-      case Compiler.Advisory advisory -> lockAdvisory(advisory.waits());
+      case Compiler.Advisory advisory ->
+          lockAdvisory(
+              new AdvisoryWork(transactions.locks(), transaction, statement, advisory.operation()));
       case Compiler.OnTable compiled -> begin(database, compiled);
     }
   }
@@ -356,24 +364,19 @@ final class RunningStatement implements ShardTransaction.Running {
     return toPresentSchema == null ? row : toPresentSchema.apply(row);
   }
 
-  private void lockAdvisory(boolean waits) {
-    long acquired = 0;
-    for (Bytes key : statement.arguments().keys()) {
-      LockKey lock = LockKey.advisory(statement.database(), key);
-      if (transactions.locks().tryAcquire(transaction, lock, transaction.step())) {
-        acquired++;
-      } else if (waits) {
-        awaitLock(lock, () -> lockAdvisory(true));
-        return;
-      } else {
-        CompletableFuture<Void> concluded = transactions.preparedHolder(lock);
-        if (concluded != null) {
-          after(concluded, _ -> lockAdvisory(false));
-          return;
-        }
-      }
+  private void lockAdvisory(AdvisoryWork keys) {
+    AdvisoryWork.Obstacle obstacle = keys.goOn();
+    if (obstacle != null && obstacle.waits()) {
+      awaitLock(obstacle.key(), () -> lockAdvisory(keys));
+      return;
     }
-    finish(new Reply.Page(List.of(), acquired, List.of(), null, false));
+    CompletableFuture<Void> concluded =
+        obstacle == null ? null : transactions.preparedHolder(obstacle.key());
+    if (concluded == null) {
+      finish(new Reply.Page(List.of(), keys.taken(), List.of(), null, false));
+    } else {
+      after(concluded, _ -> lockAdvisory(keys));
+    }
   }
 
   private void awaitLock(LockKey key, Runnable then) {

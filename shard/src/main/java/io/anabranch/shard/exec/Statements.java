@@ -11,7 +11,6 @@ import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
-import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.commit.Committer;
 import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.failover.Succession;
@@ -30,8 +29,6 @@ import java.util.concurrent.CompletableFuture;
 public final class Statements {
   /** A gateway hears within this time that its statement is still running. */
   private static final int CALLER_TICKS = 10;
-
-  private static final int MAX_LOGGED_REPLY_BYTES = 1 << 20;
 
   private final Term term;
   private final Transactions transactions;
@@ -225,7 +222,7 @@ public final class Statements {
   private CompletableFuture<Answer> commit(
       ShardTransaction transaction, Reply reply, long version) {
     return committer
-        .commit(transaction, loggable(reply), List.of())
+        .commit(transaction, reply, List.of())
         .thenApply(position -> committed(transaction.id(), reply, position))
         .exceptionallyCompose(failure -> {
           if (!(Futures.cause(failure) instanceof SqlException refusal)
@@ -254,7 +251,7 @@ public final class Statements {
                         transaction.id(),
                         transaction.database(),
                         List.of(),
-                        loggable(reply),
+                        reply,
                         List.of(),
                         term.epochMillis()))
                 : CompletableFuture.completedFuture(0L))
@@ -270,20 +267,6 @@ public final class Statements {
         transaction.takeSawUnapplied() ? term.settled() : CompletableFuture.completedFuture(null);
 
     return confirm ? applied.thenCompose(_ -> term.confirm()) : applied;
-  }
-
-  private static Reply loggable(Reply reply) {
-    if (reply instanceof Reply.Page page
-        && !page.rows().isEmpty()
-        && page.rows().stream().mapToLong(Tuple::weight).sum() > MAX_LOGGED_REPLY_BYTES) {
-      return new Reply.Failed(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          "the statement ran, but its result was lost with a shard's leader",
-          null,
-          null,
-          -1);
-    }
-    return reply;
   }
 
   private CompletableFuture<Answer> attach(ShardTransaction transaction) {

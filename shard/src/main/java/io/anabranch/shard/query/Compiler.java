@@ -25,7 +25,7 @@ public final class Compiler {
   public record OnTable(CompiledPlan plan, TableRules rules) implements Compiled {}
 
   /** A plan that takes advisory locks. */
-  public record Advisory(boolean waits) implements Compiled {}
+  public record Advisory(Operation.Advisory operation) implements Compiled {}
 
   private record PlanKey(DatabaseId database, long schemaVersion, Bytes plan) {}
 
@@ -70,7 +70,7 @@ public final class Compiler {
 
   private Compiled compile(DatabaseId database, Schema schema, Plan.Definition definition) {
     if (definition.operation() instanceof Operation.Advisory advisory) {
-      return new Advisory(advisory.waits());
+      return new Advisory(advisory);
     }
     TableRules rules =
         rules(database, schema, Objects.requireNonNull(definition.operation().table()));

@@ -30,6 +30,9 @@ public final class Versions {
   /** A version keeps overwritten rows on the disk, so even a reader that is alive loses it. */
   static final int LIFE_TICKS = 3600;
 
+  /** Followers hear of no short read, so an older version may be gone there, or be about to go. */
+  static final int OFFERED_TICKS = 1;
+
   static final int MAX_VERSIONS = 4096;
 
   private static final class Kept {
@@ -63,11 +66,13 @@ public final class Versions {
 
   /**
    * Returns the lowest stamp that shows all that is applied. It is below the shard's own while
-   * nothing has followed the last rise, so that reads of an idle shard log nothing.
+   * nothing has followed the last rise, so that frequent reads of an idle shard log little.
    */
   public long lowestCurrentStamp(long shardStamp, long appliedIndex) {
     Kept newest = appliedIndex == newestTakenAtIndex ? showing(shardStamp - 1) : null;
-    return newest == null ? shardStamp : newest.version.firstStamp();
+    return newest == null || newest.ageTicks > OFFERED_TICKS
+        ? shardStamp
+        : newest.version.firstStamp();
   }
 
   /** Returns the log index of the oldest version, or one above all if there is none. */

@@ -47,8 +47,13 @@ public final class PeerRequests {
   /** Asks who waits for whom. */
   public record ListWaits() implements Request<Waits> {}
 
-  /** One wait for a lock. Its number tells it from any other wait of the same two. */
-  public record WaitsFor(TransactionId waiter, TransactionId holder, long number) {}
+  /**
+   * One wait for a lock. Its number tells it from any other wait of the same two.
+   *
+   * @param siblings the other transactions of the waiter's connection, which wait with it
+   */
+  public record WaitsFor(
+      TransactionId waiter, TransactionId holder, long number, List<TransactionId> siblings) {}
 
   /** All the waits on one shard. */
   public record Waits(List<WaitsFor> edges) {}

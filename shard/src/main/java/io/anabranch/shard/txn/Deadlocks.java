@@ -13,17 +13,20 @@ import io.anabranch.shard.term.Term;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Finds cycles of waits that span shards. A shard with a long wait asks every shard twice, and
- * trusts only the waits that both answers hold, since those stood at one instant. Each cycle's
- * greatest transaction is failed, by the shard on which it waits, so a cycle has one victim.
+ * Finds cycles of waits that span shards, or the several transactions of a connection with advisory
+ * locks. A shard with a long wait asks every shard twice, and trusts only the waits that both
+ * answers hold, since those stood at one instant. Each cycle's greatest transaction is failed, by
+ * the shard on which it waits, so a cycle has one victim.
  */
 public final class Deadlocks {
   private static final int SURVEY_TICKS = 2;
@@ -45,10 +48,7 @@ public final class Deadlocks {
   }
 
   public void tick() {
-    if (++ticks % SURVEY_TICKS != 0
-        || surveying
-        || term.shard().router().shardCount() == 1
-        || !anyLongWait()) {
+    if (++ticks % SURVEY_TICKS != 0 || surveying || !anyLongWait()) {
       return;
     }
     surveying = true;
@@ -84,24 +84,31 @@ public final class Deadlocks {
 
   private List<ShardTransaction> victims(Set<WaitsFor> edges) {
     ListMultimap<TransactionId, TransactionId> holders = ArrayListMultimap.create();
-    edges.forEach(edge -> holders.put(edge.waiter(), edge.holder()));
+    var waitingSibling = new HashMap<TransactionId, TransactionId>();
+    edges.forEach(edge -> edge.siblings().forEach(idle -> waitingSibling.put(idle, edge.waiter())));
+    // Whoever waits for an idle transaction waits for the statement that keeps its connection busy.
+    UnaryOperator<TransactionId> busy = holder -> waitingSibling.getOrDefault(holder, holder);
+    edges.forEach(edge -> holders.put(edge.waiter(), busy.apply(edge.holder())));
     return transactions.locks().waits().stream()
-        .filter(edge -> edges.contains(edge) && closesCycle(edge, holders))
+        .filter(edge ->
+            edges.contains(edge) && closesCycle(edge.waiter(), busy.apply(edge.holder()), holders))
         .map(edge -> Objects.requireNonNull(transactions.find(edge.waiter())))
         .toList();
   }
 
   /** Returns whether the wait leads back to its waiter through lesser transactions only. */
   private static boolean closesCycle(
-      WaitsFor wait, ListMultimap<TransactionId, TransactionId> holders) {
+      TransactionId waiter,
+      TransactionId holder,
+      ListMultimap<TransactionId, TransactionId> holders) {
     var seen = new HashSet<TransactionId>();
-    var frontier = new ArrayDeque<>(List.of(wait.holder()));
+    var frontier = new ArrayDeque<>(List.of(holder));
     while (!frontier.isEmpty()) {
       TransactionId reached = frontier.remove();
-      if (reached.equals(wait.waiter())) {
+      if (reached.equals(waiter)) {
         return true;
       }
-      if (reached.compareTo(wait.waiter()) < 0 && seen.add(reached)) {
+      if (reached.compareTo(waiter) < 0 && seen.add(reached)) {
         frontier.addAll(holders.get(reached));
       }
     }

@@ -75,6 +75,7 @@ public final class EarlyReleases {
         || released.size() >= MAX_RELEASED
         || transaction.needsTranslating()
         || transaction.translating() != null
+        || transaction.staging().moving() != null
         || !(isBehindOthers(transaction) || locks.isWaitedFor(transaction))) {
       return false;
     }

@@ -76,7 +76,7 @@ public final class LockTable {
     return holder == null || holder == transaction;
   }
 
-  @Nullable ShardTransaction holder(LockKey key) {
+  public @Nullable ShardTransaction holder(LockKey key) {
     ShardTransaction listed = holders.get(key);
     return listed != null ? listed : staged.holderOtherThan(null, key);
   }
@@ -161,7 +161,8 @@ public final class LockTable {
                 new WaitsFor(
                     waiter.id(),
                     Objects.requireNonNull(holders.get(key)).id(),
-                    Objects.requireNonNull(waiter.locks().waitingFor()).number()))));
+                    Objects.requireNonNull(waiter.locks().waitingFor()).number(),
+                    waiter.siblings()))));
     return edges;
   }
 

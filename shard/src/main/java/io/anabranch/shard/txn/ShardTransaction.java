@@ -7,6 +7,7 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.staging.StagedWrites;
+import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.Translation;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ public final class ShardTransaction {
   /** The statement that a transaction is running. */
   public interface Running {
     long schemaVersion();
+
+    List<TransactionId> siblings();
 
     /** Undoes the statement, and gives this reply. */
     void stop(Reply reason);
@@ -72,6 +75,7 @@ public final class ShardTransaction {
   /** Whether its writes came from a copy, which lacks the rows that they replace. */
   private boolean needsReplay;
 
+  private @Nullable Long rides;
   private boolean awaitedElsewhere;
   private boolean sawUnapplied;
   private boolean ahead;
@@ -217,6 +221,11 @@ public final class ShardTransaction {
     return statement;
   }
 
+  /** Returns the other transactions of its connection, while it runs a statement. */
+  List<TransactionId> siblings() {
+    return statement == null ? List.of() : statement.siblings();
+  }
+
   public boolean isRunningStatement() {
     return statement != null;
   }
@@ -315,6 +324,15 @@ public final class ShardTransaction {
 
   public void waitedForLock(long nanos) {
     lockWaitNanos += nanos;
+  }
+
+  /** Returns the switch that decides it, if it is prepared and holds DDL. */
+  @Nullable Long rides() {
+    return rides;
+  }
+
+  void prepared(Prepared.@Nullable Rider rider) {
+    rides = rider == null ? null : rider.switchId();
   }
 
   /** Returns whether another shard has prepared it, and has asked for its vote. */

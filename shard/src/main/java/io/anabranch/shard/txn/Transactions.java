@@ -10,6 +10,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
@@ -87,8 +88,7 @@ public final class Transactions {
           ShardTransaction transaction = add(id, record.database(), false);
           transaction.logged();
           transaction.moves().inherit();
-
-          prepared.add(transaction);
+          notePrepared(transaction, record.rider());
           stagedLocks.update(transaction, record.staged());
           restore(transaction, record);
         });
@@ -200,7 +200,8 @@ public final class Transactions {
     return prepared.contains(transaction);
   }
 
-  public void notePrepared(ShardTransaction transaction) {
+  public void notePrepared(ShardTransaction transaction, Prepared.@Nullable Rider rider) {
+    transaction.prepared(rider);
     prepared.add(transaction);
   }
 
@@ -402,8 +403,33 @@ public final class Transactions {
     }
     CompletableFuture<Void> all =
         CompletableFuture.allOf(
-            prepared.stream().filter(which).map(event).toArray(CompletableFuture<?>[]::new));
+            prepared.stream()
+                .filter(which)
+                .map(transaction -> ifMaybeVisible(transaction, event))
+                .toArray(CompletableFuture<?>[]::new));
     return all.isDone() ? NOTHING : term.onLoop(all);
+  }
+
+  /**
+   * Returns a prepared transaction's event, or nothing once no shard can have shown its commit. A
+   * rider shows only with its swap, for which this shard must be armed, and the catalog that would
+   * arm it may be down.
+   */
+  private CompletableFuture<Void> ifMaybeVisible(
+      ShardTransaction transaction, Function<ShardTransaction, CompletableFuture<Void>> event) {
+    CompletableFuture<Void> awaited = event.apply(transaction);
+    Long switchId = transaction.rides();
+    Prepared record = term.state().prepared().get(transaction.id());
+    if (switchId == null || awaited.isDone() || (record != null && !record.awaitsSwap())) {
+      return awaited;
+    }
+    if (term.state().switchOf(transaction.database(), switchId).phase()
+        != SwitchRequests.Phase.ARMED) {
+      return NOTHING;
+    }
+    return awaited
+        .acceptEither(term.after(Term.TICK), _ -> {})
+        .thenCompose(_ -> ifMaybeVisible(transaction, event));
   }
 
   /** Carries the transactions of a database over a swap that has just been applied. */
@@ -422,7 +448,7 @@ public final class Transactions {
             .filter(transaction ->
                 transaction.database().equals(database)
                     && (transaction.tables().stream().anyMatch(translation::affects)
-                        || rides(transaction)))
+                        || transaction.rides() != null))
             .toList();
     // Locks in the old schema's terms could pass for locks in the new one's.
     translated.forEach(transaction ->
@@ -454,11 +480,6 @@ public final class Transactions {
       transaction.moves().undoAfter(0);
       transaction.memory().close();
     }
-  }
-
-  private boolean rides(ShardTransaction transaction) {
-    Prepared record = term.state().prepared().get(transaction.id());
-    return record != null && record.rider() != null;
   }
 
   private void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {

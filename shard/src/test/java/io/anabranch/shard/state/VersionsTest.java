@@ -120,6 +120,17 @@ class VersionsTest {
   }
 
   @Test
+  void aVersionThatFollowersAreAboutToDropIsNotOffered() {
+    advance(3);
+    for (int tick = 1; tick < Versions.IDLE_TICKS; tick++) {
+      versions.tick(false);
+      assertThat(versions.find(0)).isNotNull();
+    }
+
+    assertThat(currentStamp()).isEqualTo(3);
+  }
+
+  @Test
   void aVersionGoesSoonAfterItsLastKeepAliveAndAfterAnHourWhateverHappens() {
     advance(1);
     advance(2);

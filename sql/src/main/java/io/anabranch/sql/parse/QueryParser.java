@@ -1,6 +1,7 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Query.Common;
 import io.anabranch.sql.syntax.Query.FromFunction;
@@ -262,10 +263,14 @@ final class QueryParser {
     if (in.accept("for", "read", "only") || !in.accept("for")) {
       return null;
     }
-    in.require(
-        in.acceptAny("update", "share")
-            || in.accept("no", "key", "update")
-            || in.accept("key", "share"));
+    if (in.accept("share") || in.accept("key", "share")) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "shared row locks are not supported",
+          null,
+          "Use FOR UPDATE, which also keeps out other transactions that only lock the row.");
+    }
+    in.require(in.accept("update") || in.accept("no", "key", "update"));
     // A query that can lock reads one table, so OF can only name that one.
     if (in.accept("of")) {
       in.name();

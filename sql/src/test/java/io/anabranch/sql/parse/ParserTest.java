@@ -92,6 +92,8 @@ class ParserTest {
           SELECT * FROM current_date | CURRENT_DATE in FROM
           SELECT * FROM (t CROSS JOIN u) j | alias for a join
           SELECT * FROM t FOR UPDATE FOR SHARE | locking
+          SELECT * FROM t FOR SHARE | shared row locks
+          SELECT * FROM t FOR KEY SHARE | shared row locks
           UPDATE t SET a = 1 FROM u | UPDATE ... FROM
           COPY t FROM '/etc/passwd' | file
           COMMIT AND CHAIN | AND CHAIN

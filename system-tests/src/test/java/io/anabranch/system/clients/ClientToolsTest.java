@@ -1,6 +1,7 @@
 package io.anabranch.system.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.Postgres;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** Uses a cluster through the real psql, pgbench, JDBC driver, node-postgres and Flyway. */
 class ClientToolsTest {
@@ -336,11 +338,16 @@ class ClientToolsTest {
   @Test
   void aSessionThatLosesItsAdvisoryLockIsEnded() throws Exception {
     try (Connection holder = cluster.connect(TestCluster.PRODUCTION);
+        Connection loader = cluster.connect(TestCluster.PRODUCTION);
         Connection other = cluster.connect(TestCluster.PRODUCTION)) {
       Sql.execute(holder, "SELECT pg_advisory_lock(6)");
       Sql.execute(other, "CREATE TABLE guarded (k int PRIMARY KEY)");
       Sql.execute(holder, "INSERT INTO guarded VALUES (1)");
       assertThat(Sql.query(other, "SELECT pg_try_advisory_lock(6)")).containsExactly("f");
+
+      Sql.execute(loader, "SELECT pg_advisory_lock(7)");
+      CopyIn underWay =
+          loader.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY guarded FROM STDIN");
 
       // A shard frees the locks of a gateway that is silent for 50 ticks of 100 ms. Ticks run late
       // on a busy machine, so one pause may not be enough.
@@ -355,8 +362,11 @@ class ClientToolsTest {
             cluster.pause(gateway);
             Thread.sleep(Duration.ofSeconds(7));
             cluster.resume(gateway);
-            return Sql.query(other, "SELECT pg_try_advisory_lock(6)").equals(List.of("t"));
+            return Sql.query(other, "SELECT pg_try_advisory_lock(6), pg_try_advisory_lock(7)")
+                .equals(List.of("t|t"));
           });
+      underWay.writeToCopy(new byte[] {'3', '\n'}, 0, 2);
+      assertThatThrownBy(underWay::endCopy).isInstanceOf(SQLException.class);
       Sql.assertFails(
           "08006",
           "advisory locks were lost",

@@ -12,6 +12,7 @@ import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.ReadPosition;
 import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
@@ -24,15 +25,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +62,93 @@ class CommitProtocolTest extends ShardsTest {
 
     assertThat(update.join()).containsExactly("11");
     assertThat(t.get(0, 1).rows(other)).containsExactly("1|11");
+  }
+
+  @Test
+  void aLargeResultIsWithTheGatewayBeforeItsStatementCommits() {
+    shards.alter("CREATE TABLE wide (k bigint, id bigint, body text, PRIMARY KEY (k, id))");
+    TestTable wide = shards.table("wide");
+    wide.insert(0, 1, "").count(session);
+    NodeId old = shards.leader(0);
+    ShardSession other = shards.gateway(new NodeId("other")).database(Shards.DATABASE).session();
+    // Whichever request commits it, the answer to that one is lost with its leader.
+    ShardSession watched =
+        shards
+            .watchedGateway(
+                SILENT,
+                request -> {
+                  if (request instanceof Commit) {
+                    shards.lose((from, to) -> from.equals(old) && to.equals(SILENT));
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session();
+    var update =
+        shards.spawn(() -> wide.set(0, 1, "body", "body || repeat('x', 1100000)").rows(watched));
+    shards.until(() -> !wide.get(0, 1).rows(other).equals(List.of("1|")));
+    assertThat(update).isNotDone();
+    shards.isolate(old);
+
+    assertThat(update.join().getFirst().length()).isEqualTo(1_100_000);
+    assertThat(wide.get(0, 1).rows(other).getFirst().length()).isEqualTo(1_100_002);
+  }
+
+  @Test
+  void aCancelEndsTheWaitForAShardThatDoesNotAnswer() {
+    Transaction transaction = session.begin();
+    t.set(1, 1, "v", "11").count(transaction);
+    var sent = new Semaphore(0);
+    shards.lose((from, to) -> {
+      boolean lost = from.equals(Shards.GATEWAY) && shards.replicas(0).contains(to);
+      sent.release(lost ? 1 : 0);
+      return lost;
+    });
+    for (Supplier<Object> statement :
+        List.<Supplier<Object>>of(
+            () -> t.get(0, 1).rows(session), () -> t.set(0, 1, "v", "11").count(transaction))) {
+      sent.drainPermits();
+      var running = shards.spawn(statement);
+      sent.acquireUninterruptibly();
+      session.cancel();
+      assertThat(stateOf(running::join)).isEqualTo(SqlState.QUERY_CANCELED);
+      session.clearCancel();
+    }
+    shards.heal();
+    transaction.commit();
+
+    assertThat(t.lock(0, 1).rows(session)).containsExactly("1|10");
+    assertThat(t.lock(1, 1).rows(session)).containsExactly("1|11");
+  }
+
+  @Test
+  void anInsertThatWaitsOnOneShardHoldsNoKeyOnALaterOne() {
+    Transaction first = session.begin();
+    t.insert(0, 3, 30).count(first);
+    var both = Map.of(0, t.insert(0, 3, 30).shards().get(0), 1, t.insert(1, 3, 30).shards().get(1));
+    var second =
+        shards.spawn(() -> shards.session().execute(t.insert(0, 3, 30).plan(), both).count());
+    untilWaiting(0, 1);
+    t.insert(1, 3, 30).count(first);
+    first.rollback();
+
+    assertThat(second.join()).isEqualTo(2);
+  }
+
+  @Test
+  void noReadWaitsForRowsThatRideASwitchWhichNobodyArms() {
+    long switchId = shards.beginBeside("CREATE TABLE other (k bigint PRIMARY KEY)");
+    shards.awaitReady();
+    Transaction rider = shards.session().begin();
+    t.set(0, 1, "v", "11").count(rider);
+    rider.ride(switchId, Map.of());
+
+    assertThat(t.get(0, 1).rows(session)).containsExactly("1|10");
+    try (ReadPoint point = session.snapshot().point()) {
+      assertThat(TestTable.text(session.execute(t.scan(0).plan(), t.scan(0).shards(), point)))
+          .containsExactly("1|10", "2|20");
+    }
+    shards.swap(1);
+    assertThat(shards.table("t").get(0, 1).rows(session)).containsExactly("1|11");
   }
 
   @Test
