@@ -8,7 +8,7 @@ production-3 goes on, so the two replicas that lack the inserts elect one of the
 Right: a replica that has lost part of its log does not vote until it has caught up, so the shard waits for
 production-1, and all 200 rows are there afterwards. The control flips no bit.
 
-Status: open
+Status: fixed
 """
 
 import glob

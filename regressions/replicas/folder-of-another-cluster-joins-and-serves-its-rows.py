@@ -6,7 +6,7 @@ backup is attached. The two clusters have different authorities and credentials,
 Right: the node refuses the folder, or replaces its content; production keeps its own 100 rows.
 The control gives the node an older copy of its own folder.
 
-Status: open
+Status: fixed
 """
 
 import shutil

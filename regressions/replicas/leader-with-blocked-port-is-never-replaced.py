@@ -8,7 +8,7 @@ With `control` the rule also drops the answers on the leader's own connections, 
 
 Needs root, `unshare` and `nft`: it runs in a network namespace of its own, and sets its rules only there.
 
-Status: open
+Status: fixed
 """
 
 import os

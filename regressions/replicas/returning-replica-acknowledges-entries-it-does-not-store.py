@@ -11,7 +11,7 @@ faults: production-1 is paused while 100 rows are inserted, and then production-
 Right: those 100 rows, acknowledged long after the accepted loss, are all there.
 The control writes 5 MB in place of 150, so that no log is trimmed.
 
-Status: open
+Status: fixed
 """
 
 import os

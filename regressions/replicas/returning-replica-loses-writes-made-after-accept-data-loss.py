@@ -8,7 +8,7 @@ knew, so the log of production-1 looks newer. When that node is back, it takes t
 Right: every row acknowledged after the override is there, whichever replica leads.
 The control brings production-1 back with an empty disk.
 
-Status: open
+Status: fixed
 """
 
 import shutil

@@ -19,6 +19,7 @@ final class Admission {
   private final long life;
   private boolean admitted;
   private boolean left;
+  private boolean mayOverride;
   private int leaderlessTicks;
   private CompletableFuture<Void> tokenSaved = new CompletableFuture<>();
 
@@ -35,19 +36,21 @@ final class Admission {
   }
 
   boolean isOpen() {
-    return gate.isOpen(replica.log.last());
+    return gate.isOpen(replica.log.last(), replica.knownCommitted());
   }
 
   boolean mayVoteFor(Position candidate) {
-    return gate.mayVoteFor(candidate, replica.log.last());
+    return isOpen() || gate.vouchesFor(candidate, replica.knownCommitted());
   }
 
+  /** An empty replica stands only in a new group, where every member is known to be as empty. */
   boolean mayStand() {
-    return gate.mayStand(replica.log.last());
+    boolean empty = replica.log.last().index() == 0 && replica.knownCommitted() == 0;
+    return isOpen() && (!empty || (gate.heardAll() && !replica.log.ballot().diverged()));
   }
 
   String reason() {
-    return gate.reason();
+    return gate.reason(replica.knownCommitted());
   }
 
   void tick() {
@@ -56,13 +59,19 @@ final class Admission {
       return;
     }
     if (++leaderlessTicks % Ticks.SECOND == 0) {
+      if (mayOverride) {
+        openByForce();
+        return;
+      }
       gate.askAgain();
     }
     probe();
   }
 
   private void probe() {
-    var probe = new Probe(gate.nonce(), admitted ? null : replica.log.ballot().stopToken());
+    var probe =
+        new Probe(
+            gate.nonce(), admitted ? null : replica.log.ballot().stopTokenFor(replica.log.last()));
     gate.unheard().forEach(peer -> replica.send(peer, probe));
   }
 
@@ -76,10 +85,14 @@ final class Admission {
             replica.log.last(),
             admitted,
             replica.leads(),
-            tokens.redeem(peer, probe.stopToken())));
+            tokens.redeem(peer, probe.stopToken()),
+            replica.identity.id()));
   }
 
   void hear(NodeId peer, Report report) {
+    if (!replica.identity.hear(peer, report.groupId())) {
+      return;
+    }
     long nonce = gate.nonce();
     gate.hear(peer, report);
     if (gate.nonce() != nonce) {
@@ -88,14 +101,23 @@ final class Admission {
     admit(!report.vouches());
   }
 
+  /** The peers get a second to answer first, since an override that is not needed can only lose. */
   void override() {
+    mayOverride = true;
+  }
+
+  private void openByForce() {
     gate.override();
-    admit(true);
+    admitted = true;
+    replica.identity.adoptFromPeers();
+    replica.admitted(
+        OverrideTerms.after(Math.max(replica.term(), gate.highestTerm()), replica.scheduler), true);
   }
 
   private void admit(boolean mayHaveVoted) {
     if (!admitted && !left && gate.informed()) {
       admitted = true;
+      replica.identity.adoptFromPeers();
       replica.admitted(gate.highestTerm(), mayHaveVoted);
     }
   }
@@ -125,7 +147,7 @@ final class Admission {
    */
   void held(TokenHeld answer) {
     if (left && answer.token() == life) {
-      replica.log.save(replica.log.ballot().withStopToken(life));
+      replica.log.save(replica.log.ballot().withStopToken(life, replica.log.last()));
       replica.log.whenDurable(() -> tokenSaved.complete(null));
     }
   }

@@ -48,8 +48,10 @@ final class Election {
     granted.clear();
     replica.log.whenDurable(() -> {
       if (!abandoned) {
-        asked.forEach(
-            peer -> replica.send(peer, new VoteRequest(term, next, replica.log.last(), invited)));
+        asked.forEach(peer ->
+            replica.send(
+                peer,
+                new VoteRequest(term, next, replica.log.last(), invited, replica.identity.id())));
         count(replica.config.self(), new Vote(term, next));
       }
     });

@@ -3,6 +3,7 @@ package io.anabranch.raft;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Accepted;
 import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.PortCheck;
 import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.Position;
@@ -27,6 +28,7 @@ final class Following {
   private boolean beyondLog;
   private boolean outranked;
   private int silentTicks;
+  private int ticksSincePortCheck;
 
   Following(Replica replica, NodeId leader) {
     this.replica = replica;
@@ -55,6 +57,14 @@ final class Following {
 
   void tick() {
     silentTicks++;
+    boolean due =
+        ++ticksSincePortCheck >= Ticks.HEARTBEAT
+            || Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());
+    if (due && silentTicks < Ticks.QUORUM_LOST) {
+      ticksSincePortCheck = 0;
+      replica.transport.sendUnhurried(
+          leader, replica.config.group(), new PortCheck(replica.term()));
+    }
     commit();
   }
 
@@ -72,13 +82,14 @@ final class Following {
     serial = Math.max(serial, message.serial());
     leaderCommit = Math.max(leaderCommit, message.commit());
     Position previous = message.previous();
+    giveUpWhatContradicts(previous, message.entries());
     if (message.oldest()
         && previous.index() > log.last().index()
         && replica.applier.reached(previous.index())) {
       // Only the log lost these entries. The state has them, so no snapshot is needed.
       log.startAfter(previous);
     }
-    // What was trimmed was committed, so it matches.
+    // What was trimmed was committed, and nothing has contradicted it, so it matches.
     boolean matches = previous.index() < log.terms().baseIndex() || log.terms().contains(previous);
     beyondLog = !matches && message.oldest();
     if (!matches) {
@@ -96,12 +107,40 @@ final class Following {
     }
   }
 
+  /** After an operator's override, the group may lack what this replica knows as committed. */
+  private void giveUpWhatContradicts(Position previous, List<Entry> entries) {
+    long committed = replica.knownCommitted();
+    for (int i = 0; i <= entries.size() && previous.index() + i <= committed; i++) {
+      var theirs =
+          i == 0 ? previous : new Position(entries.get(i - 1).term(), previous.index() + i);
+      if (contradicts(theirs)) {
+        replica.divergeAt(theirs.index());
+        held = Math.min(held, log.last().index());
+        reported = Math.min(reported, held);
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the leader's entry differs from the one committed here at its index. */
+  private boolean contradicts(Position theirs) {
+    long base = log.terms().baseIndex();
+    if (theirs.index() < base) {
+      return theirs.term() > log.terms().at(base).term();
+    }
+    if (theirs.index() > log.last().index()) {
+      // Only the state has that entry, and it does not know its term.
+      return OverrideTerms.liesBetween(log.last().term(), theirs.term());
+    }
+    return !log.terms().contains(theirs);
+  }
+
   /** Skips the whole of a conflicting term, but none of what is known to be committed. */
   private long hint(long mismatch) {
     if (mismatch > log.last().index()) {
       return log.last().index();
     }
-    long committed = Math.max(replica.commitIndex(), replica.applier.appliedIndex());
+    long committed = replica.knownCommitted();
     long beforeTerm = log.terms().termStart(mismatch) - 1;
     return committed < mismatch ? Math.max(beforeTerm, committed) : beforeTerm;
   }
@@ -112,7 +151,7 @@ final class Following {
       if (index > log.terms().baseIndex()
           && !log.terms().contains(new Position(entries.get(i).term(), index))) {
         if (index <= log.last().index()) {
-          replica.dropLogFrom(index);
+          log.startAfter(log.terms().at(index - 1));
         }
         log.append(entries.subList(i, entries.size()));
         return true;

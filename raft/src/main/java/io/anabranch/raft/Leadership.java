@@ -47,6 +47,7 @@ final class Leadership {
   }
 
   void start() {
+    replica.identity.drawIfNone(replica.scheduler.random());
     applier.leadFrom(replica.term(), firstIndex);
     append(List.of(new Entry(replica.term(), Entry.Kind.TERM_START, Bytes.EMPTY)));
   }
@@ -139,6 +140,7 @@ final class Leadership {
     // An earlier term's entry can be overwritten even from a majority, until one of this term
     // follows it.
     if (replicated >= firstIndex) {
+      replica.identity.settle();
       replica.commit(replicated);
     }
     // Commits then never wait for a read from this disk, which may be why the lead should move.
@@ -155,15 +157,18 @@ final class Leadership {
   }
 
   /**
-   * Returns whether no majority has answered lately. The leader then sends nothing more, so that
-   * followers which still hear it elect another. Those that were only slow answer, and it goes on.
+   * Returns whether no majority has answered lately, or a majority cannot connect to this node. The
+   * leader then sends nothing more, so that followers which still hear it elect another. Those that
+   * were only slow answer, and it goes on.
    */
   boolean deaf() {
     int heard = 1;
+    int shutOut = 0;
     for (Pipeline pipeline : pipelines) {
       heard += pipeline.heardWithin(Ticks.ALIVE) ? 1 : 0;
+      shutOut += pipeline.shutOut() ? 1 : 0;
     }
-    return heard < replica.config.majority();
+    return heard < replica.config.majority() || shutOut >= replica.config.majority();
   }
 
   /** Returns whether a majority that can write has been heard from lately. */

@@ -11,6 +11,7 @@ import io.anabranch.raft.log.RaftLog;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 
 /** A leader's stream of entries to one follower, and what it knows of that follower. */
 final class Pipeline {
@@ -34,6 +35,7 @@ final class Pipeline {
   private boolean probing;
   private boolean reading;
   private int silentTicks;
+  private int ticksWithoutPortCheck;
   private int idleTicks;
   private boolean idle;
 
@@ -69,6 +71,15 @@ final class Pipeline {
     return silentTicks < ticks;
   }
 
+  void portChecked() {
+    ticksWithoutPortCheck = 0;
+  }
+
+  /** Returns whether the follower has been answering, but cannot connect to this node. */
+  boolean shutOut() {
+    return ticksWithoutPortCheck >= Ticks.ALIVE;
+  }
+
   /** Returns whether the follower is alive and taking entries. */
   boolean flowing() {
     return !probing && heardWithin(Ticks.ALIVE) && answeredSerial > 0;
@@ -80,6 +91,8 @@ final class Pipeline {
   }
 
   void tick(boolean beat) {
+    // A follower that is silent altogether says nothing of the port.
+    ticksWithoutPortCheck += heardWithin(Ticks.HEARTBEAT + 1) ? 1 : 0;
     silentTicks++;
     // Entries are answered only once synced, so a follower with a slow disk needs a heartbeat too.
     boolean due = ++idleTicks >= Ticks.HEARTBEAT || silentTicks == Ticks.HEARTBEAT + 1;
@@ -91,7 +104,9 @@ final class Pipeline {
   }
 
   void heartbeat() {
-    replica.send(peer, nextHeartbeat());
+    if (!leadership.deaf()) {
+      replica.send(peer, nextHeartbeat());
+    }
   }
 
   /** It names the last entry sent, so it also uncovers a lost message or a rolled-back disk. */
@@ -147,7 +162,8 @@ final class Pipeline {
             entries,
             replica.commitIndex(),
             sent == log.oldestIndex(),
-            outranked);
+            outranked,
+            Objects.requireNonNull(replica.identity.id()));
     idleTicks = 0;
     idle = false;
     if (!entries.isEmpty()) {

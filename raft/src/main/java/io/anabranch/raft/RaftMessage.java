@@ -4,6 +4,7 @@ import io.anabranch.base.WireTag;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.raft.log.Entry;
+import io.anabranch.raft.log.GroupId;
 import io.anabranch.raft.log.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,8 @@ sealed interface RaftMessage extends Message {
       List<Entry> entries,
       long commit,
       boolean oldest,
-      boolean outranked)
+      boolean outranked,
+      GroupId groupId)
       implements InTerm {}
 
   /**
@@ -94,7 +96,8 @@ sealed interface RaftMessage extends Message {
   /**
    * @param invited the leader asked for this election, so its followers need not defend it
    */
-  record VoteRequest(long term, Round round, Position last, boolean invited)
+  record VoteRequest(
+      long term, Round round, Position last, boolean invited, @Nullable GroupId groupId)
       implements RaftMessage {}
 
   record Vote(long term, Round round) implements RaftMessage {}
@@ -116,6 +119,12 @@ sealed interface RaftMessage extends Message {
    */
   record Timing(long sentNanos, @Nullable Long echoNanos) implements RaftMessage {}
 
+  /**
+   * Shows a leader that its port is open, as gateways need it to be. A follower's answers cannot,
+   * since they travel on the connection that the leader opened.
+   */
+  record PortCheck(long term) implements InTerm {}
+
   /** A follower is stopping, so it is no use as a successor. */
   record Goodbye(long term) implements InTerm {}
 
@@ -136,7 +145,8 @@ sealed interface RaftMessage extends Message {
       Position last,
       boolean trusted,
       boolean leads,
-      boolean vouches)
+      boolean vouches,
+      @Nullable GroupId groupId)
       implements RaftMessage {}
 
   record HoldToken(long token) implements RaftMessage {}

@@ -13,6 +13,7 @@ import io.anabranch.raft.RaftMessage.Goodbye;
 import io.anabranch.raft.RaftMessage.HoldToken;
 import io.anabranch.raft.RaftMessage.InTerm;
 import io.anabranch.raft.RaftMessage.NewerTerm;
+import io.anabranch.raft.RaftMessage.PortCheck;
 import io.anabranch.raft.RaftMessage.Probe;
 import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.RaftMessage.Report;
@@ -52,6 +53,7 @@ final class Replica {
   final SnapshotLender snapshots;
   final Inspection inspection;
   final Rewind rewind;
+  final GroupIdentity identity;
   final Admission admission;
   final Delays delays;
   private final StateMachine<?> machine;
@@ -101,6 +103,7 @@ final class Replica {
             "starting",
             null,
             /* majorityAtWork= */ false);
+    identity = new GroupIdentity(log, config.peers());
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
     inspection = new Inspection(this, machine);
@@ -171,6 +174,8 @@ final class Replica {
         snapshots.release(peer);
         inspection.start();
       }
+      case VoteRequest request when !identity.hear(peer, request.groupId()) -> {}
+      case Append append when !identity.mayFollow(peer, append.groupId()) -> {}
       case VoteRequest request -> considerVote(peer, request);
       case Vote vote -> {
         if (election != null) {
@@ -200,6 +205,7 @@ final class Replica {
           leadership.answered(peer, pipeline -> pipeline.accepted(answer));
       case Rejected answer when leadership != null ->
           leadership.answered(peer, pipeline -> pipeline.rejected(answer));
+      case PortCheck _ when leadership != null -> leadership.pipeline(peer).portChecked();
       case Goodbye _ when leadership != null -> leadership.answered(peer, Pipeline::left);
       case TakeOver invitation -> {
         inviterDelayMicros = invitation.delayMicros();
@@ -212,6 +218,7 @@ final class Replica {
   private void follow(NodeId leader, Append append) {
     resetTimer();
     abandonElection();
+    identity.adopt(append.groupId());
     if (following != null) {
       following.append(append);
       return;
@@ -298,8 +305,9 @@ final class Replica {
   void lead(boolean invited) {
     LOG.info("{} leads group {} in term {}", config.self(), config.group(), term());
     abandonElection();
-    if (applier.appliedIndex() > log.last().index()) {
-      diverge();
+    if (knownCommitted() > log.last().index()) {
+      // Only an override lets it stand without these entries. The state is the best that is left.
+      log.startAfter(new Position(term(), knownCommitted()));
     }
     leadership =
         new Leadership(
@@ -409,19 +417,24 @@ final class Replica {
             : Math.min(commitIndex, log.syncedIndex()));
   }
 
-  void dropLogFrom(long index) {
-    if (index <= Math.max(commitIndex, applier.appliedIndex())) {
-      diverge();
-      commitIndex = Math.min(commitIndex, index - 1);
-    }
-    log.startAfter(log.terms().at(index - 1));
+  /** Returns the highest index that this replica's log or state shows to be committed. */
+  long knownCommitted() {
+    return Math.max(
+        Math.max(commitIndex, log.terms().baseIndex()),
+        log.ballot().diverged() ? 0 : applier.appliedIndex());
   }
 
-  private void diverge() {
+  /** Gives up the state, and the log from an index at which the group has another entry. */
+  void divergeAt(long index) {
     LOG.error(
         "Group {} went on without commands that this replica applied; its state will be replaced",
         config.group());
     log.save(log.ballot().withDiverged(true));
+    log.startAfter(
+        index <= log.terms().baseIndex()
+            ? Position.START
+            : log.terms().at(Math.min(index - 1, log.last().index())));
+    commitIndex = log.terms().baseIndex();
     rewind.cancel();
     applier.discard();
   }
@@ -591,6 +604,9 @@ final class Replica {
   }
 
   private @Nullable String waiting() {
+    if (leadership == null && liveLeader() == null && identity.problem().isPresent()) {
+      return identity.problem().get();
+    }
     return switch (fitness()) {
       case CANNOT_WRITE ->
           "cannot write its log: "

@@ -89,6 +89,7 @@ final class RestartGate {
 
   void override() {
     floor = Position.START;
+    open = true;
   }
 
   long highestTerm() {
@@ -100,22 +101,29 @@ final class RestartGate {
     return floor != null;
   }
 
-  /** Returns whether the replica has caught up, given where its log ends. It stays open. */
-  boolean isOpen(Position last) {
-    open |= floor != null && last.reaches(floor);
+  /**
+   * Returns whether the replica has caught up, given where its log ends and what its state shows to
+   * be committed. It stays open.
+   */
+  boolean isOpen(Position last, long committed) {
+    open |= holdsAll(last, committed);
     return open;
   }
 
-  boolean mayVoteFor(Position candidate, Position last) {
-    return isOpen(last) || (heardAll && floor != null && candidate.reaches(floor));
+  /** Returns whether a replica that has not caught up may vote for a log that ends here. */
+  boolean vouchesFor(Position candidate, long committed) {
+    return heardAll && holdsAll(candidate, committed);
   }
 
-  /** An empty log stands only in a new group, where every member is known to be as empty. */
-  boolean mayStand(Position last) {
-    return isOpen(last) && (heardAll || last.index() > 0);
+  private boolean holdsAll(Position last, long committed) {
+    return floor != null && last.reaches(floor) && last.index() >= committed;
   }
 
-  String reason() {
+  boolean heardAll() {
+    return heardAll;
+  }
+
+  String reason(long committed) {
     if (floor == null) {
       return "restarted, and must hear from "
           + unheard().stream()
@@ -123,6 +131,7 @@ final class RestartGate {
               .toList()
           + " before it votes, in case its disk is old";
     }
-    return "restarted, and is waiting for the log through index " + floor.index();
+    return "restarted, and is waiting for the log through index "
+        + Math.max(floor.index(), committed);
   }
 }

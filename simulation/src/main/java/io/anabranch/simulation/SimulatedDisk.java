@@ -92,6 +92,12 @@ public final class SimulatedDisk {
     }
   }
 
+  /** Deletes the files whose names end so. */
+  public void loseFiles(String suffix) {
+    names.keySet().removeIf(name -> name.endsWith(suffix));
+    durableNames.keySet().removeIf(name -> name.endsWith(suffix));
+  }
+
   public void fillFor(Duration length) {
     fullUntil = world.nanos() + length.toNanos();
   }

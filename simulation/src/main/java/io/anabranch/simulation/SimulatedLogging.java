@@ -56,7 +56,7 @@ public final class SimulatedLogging implements SLF4JServiceProvider {
                 + " "
                 + MessageFormatter.basicArrayFormat(pattern, arguments)
                 + (thrown == null ? "" : ": " + thrown));
-        if (level == Level.ERROR && !(thrown instanceof IOException)) {
+        if (level == Level.ERROR && !(thrown instanceof IOException) && !world.expects(pattern)) {
           world.fail(
               new AssertionError(world.running + " logged: " + pattern + ": " + thrown, thrown));
         }

@@ -43,6 +43,7 @@ public final class SimulatedNetwork {
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
   private final Map<Link, Long> busyUntil = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final Map<NodeId, Long> portBlockedUntil = new HashMap<>();
   private double lossChance;
   private double resetChance = 0.8;
   private Lateness lateness = (_, _, _) -> Duration.ZERO;
@@ -59,6 +60,15 @@ public final class SimulatedNetwork {
 
   public void cut(BiPredicate<NodeId, NodeId> fromTo, Duration length) {
     block(fromTo, length, world.chance(0.5));
+  }
+
+  /** Drops what others send to a node, except on the connections that it opened itself. */
+  public void blockPort(NodeId node, Duration length) {
+    portBlockedUntil.put(node, world.nanos() + length.toNanos());
+  }
+
+  private boolean isPortBlocked(NodeId node) {
+    return world.nanos() < portBlockedUntil.getOrDefault(node, 0L);
   }
 
   public void delay(BiPredicate<NodeId, NodeId> fromTo, Duration length) {
@@ -150,6 +160,9 @@ public final class SimulatedNetwork {
                     timeout,
                     call,
                     new CallException.OutcomeUnknown(to + " did not answer in time"));
+                if (isPortBlocked(to)) {
+                  return;
+                }
                 target.process.onCrash(() -> {
                   // A killed process resets its connections. A machine that lost power does not.
                   if (world.chance(resetChance)) {
@@ -192,6 +205,13 @@ public final class SimulatedNetwork {
 
     @Override
     public void send(NodeId to, int group, Message message) {
+      if (!isPortBlocked(to)) {
+        sendBack(to, group, message);
+      }
+    }
+
+    @Override
+    public void sendBack(NodeId to, int group, Message message) {
       Endpoint target = endpoints.get(to);
       if (target == null || !process.alive()) {
         return;

@@ -2,6 +2,7 @@ package io.anabranch.simulation;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * order that only the seed decides.
  */
 public final class World {
+  private final List<String> expectedErrors = new ArrayList<>();
   private static final ThreadLocal<World> CURRENT = new ThreadLocal<>();
 
   private record Event(long at, long order, Runnable action) implements Comparable<Event> {
@@ -153,5 +155,14 @@ public final class World {
   /** Returns a hash of when every event ran, which two runs of one seed must share. */
   long fingerprint() {
     return fingerprint;
+  }
+
+  /** Lets processes log errors that contain the words, which would otherwise fail the run. */
+  public void expectErrors(String words) {
+    expectedErrors.add(words);
+  }
+
+  boolean expects(String error) {
+    return expectedErrors.stream().anyMatch(error::contains);
   }
 }

@@ -91,7 +91,7 @@ public final class CatalogReplica implements StateMachine<Done> {
   }
 
   @Override
-  public void flush() {
+  public synchronized void flush() {
     save(applied);
   }
 
@@ -104,17 +104,18 @@ public final class CatalogReplica implements StateMachine<Done> {
 
   @Override
   public CompletableFuture<Void> install(Path source) {
-    return scheduler
-        .offload(() -> save(StateFile.read(source)))
-        .thenAccept(installed -> applied = installed);
+    return scheduler.offload(() -> replace(StateFile.read(source))).thenAccept(_ -> {});
   }
 
-  /** A flush may race with an install, and must not replace the newer file. */
-  private synchronized StateFile save(StateFile file) {
-    if (file.index() > durableIndex) {
-      file.write(folder);
-      durableIndex = file.index();
-    }
-    return file;
+  /** The snapshot may have a lower index than the state, if the group went on without that. */
+  private synchronized StateFile replace(StateFile installed) {
+    save(installed);
+    applied = installed;
+    return installed;
+  }
+
+  private void save(StateFile file) {
+    file.write(folder);
+    durableIndex = file.index();
   }
 }

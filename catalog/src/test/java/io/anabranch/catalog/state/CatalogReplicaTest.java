@@ -44,6 +44,25 @@ class CatalogReplicaTest {
     assertThatThrownBy(() -> open("source")).hasMessageContaining("damaged");
   }
 
+  @Test
+  void aSnapshotWithALowerIndexReplacesTheStateOnDiskToo() {
+    CatalogReplica source = open("source");
+    count(source, 3);
+    source.checkpoint(folder.resolve("copy"));
+    CatalogReplica diverged = open("diverged");
+    count(diverged, 9);
+    diverged.flush();
+    diverged.install(folder.resolve("copy")).join();
+    assertThat(diverged.durableIndex()).isEqualTo(3);
+    assertThat(open("diverged").state()).isEqualTo(source.state());
+  }
+
+  private static void count(CatalogReplica replica, long index) {
+    var edits = new Edit.Batch(List.of(new Edit.Count(index)));
+    replica.apply(
+        List.of(new StateMachine.Command(index, 1, Wire.encode(Edit.Batch.class, edits))));
+  }
+
   private CatalogReplica open(String name) {
     return new CatalogReplica(folder.resolve(name), new SystemScheduler(), () -> null, _ -> {});
   }

@@ -19,7 +19,7 @@ import java.util.Set;
 final class ServiceChecks {
   static final int LONGEST_BLOCK_MILLIS = 300;
   private static final String LEADER_LOSS =
-      "(kill|pause|isolate|power loss on|replace) production leader( after .*)?";
+      "(kill|pause|isolate|block connections to|power loss on|replace) production leader( after .*)?";
   private static final int LEADER_LOSS_MILLIS = 1000;
   private static final String PLANNED_RESTART = "restart production (leader|follower|replicas).*";
   private static final int PLANNED_RESTART_MILLIS = 100;

@@ -10,28 +10,42 @@ import org.jspecify.annotations.Nullable;
  * @param diverged the state holds commands that the group dropped when an operator overrode the
  *     gate
  * @param snapshot where the last snapshot was taken, saved before it is installed
+ * @param stoppedAt where the log ended when the stop token was written
  */
 public record Ballot(
     long term,
     @Nullable NodeId votedFor,
     @Nullable Long stopToken,
     boolean diverged,
-    @Nullable Position snapshot) {
-  static final Ballot BLANK = new Ballot(0, null, null, false, null);
+    @Nullable Position snapshot,
+    @Nullable Position stoppedAt,
+    @Nullable GroupId groupId) {
+  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null);
 
   public Ballot withVote(long newTerm, @Nullable NodeId vote) {
-    return new Ballot(newTerm, vote, null, diverged, snapshot);
+    return new Ballot(newTerm, vote, null, diverged, snapshot, null, groupId);
   }
 
-  public Ballot withStopToken(long token) {
-    return new Ballot(term, votedFor, token, diverged, snapshot);
+  public Ballot withStopToken(long token, Position last) {
+    return new Ballot(term, votedFor, token, diverged, snapshot, last, groupId);
   }
 
+  /** Returns the stop token, unless the log that ends here has lost entries since the stop. */
+  public @Nullable Long stopTokenFor(Position last) {
+    return stoppedAt != null && last.reaches(stoppedAt) ? stopToken : null;
+  }
+
+  /** Diverging forgets the last snapshot, which belongs to the history that is given up. */
   public Ballot withDiverged(boolean value) {
-    return new Ballot(term, votedFor, stopToken, value, snapshot);
+    return new Ballot(
+        term, votedFor, stopToken, value, value ? null : snapshot, stoppedAt, groupId);
   }
 
   public Ballot withSnapshot(Position position) {
-    return new Ballot(term, votedFor, stopToken, diverged, position);
+    return new Ballot(term, votedFor, stopToken, diverged, position, stoppedAt, groupId);
+  }
+
+  public Ballot withGroupId(GroupId id) {
+    return new Ballot(term, votedFor, stopToken, diverged, snapshot, stoppedAt, id);
   }
 }

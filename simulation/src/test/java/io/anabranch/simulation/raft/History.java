@@ -25,6 +25,7 @@ final class History {
   private final NavigableMap<Long, Long> acknowledgedBefore = new TreeMap<>();
   private long lastId;
   private long acknowledged;
+  private boolean lostAny;
 
   History(World world) {
     this.world = world;
@@ -83,6 +84,25 @@ final class History {
         count);
     acknowledged = Math.max(acknowledged, count);
     acknowledgedBefore.merge(term, count, Math::max);
+  }
+
+  /** An operator gives up every command after the first so many. */
+  void loseAllAfter(long count) {
+    byCount.keySet().removeIf(later -> later > count);
+    committedAt.values().removeIf(later -> later > count);
+    acknowledged = Math.min(acknowledged, count);
+    acknowledgedBefore.clear();
+    lostAny = true;
+  }
+
+  boolean lostAny() {
+    return lostAny;
+  }
+
+  /** The same machines become a new cluster. */
+  void startOver() {
+    loseAllAfter(0);
+    leaders.clear();
   }
 
   void refuse(long id) {

@@ -149,6 +149,28 @@ final class Member {
     rollBackTo(images.getFirst());
   }
 
+  /** Like {@link #wipe}, but never by a clean stop, so that it is down at once. */
+  void crashAndWipe() {
+    wholeAtLength = Long.MAX_VALUE;
+    whileDown =
+        () -> {
+          restore(images.getFirst());
+          markLoss();
+        };
+    process.crash();
+  }
+
+  /** Copies the disk, and returns what puts that copy in its place. */
+  Runnable copyDisk() {
+    var image = new Image(disk.image(), durable);
+    return () -> restore(image);
+  }
+
+  private void restore(Image image) {
+    disk = image.disk().image();
+    durable = image.state();
+  }
+
   void forgetSinceLastImage() {
     rollBackTo(images.getLast());
   }
@@ -156,8 +178,7 @@ final class Member {
   private void rollBackTo(Image image) {
     lose(() -> {
       world.count(image.equals(images.getFirst()) ? "empty disk" : "old disk");
-      disk = image.disk().image();
-      durable = image.state();
+      restore(image);
     });
   }
 

@@ -92,6 +92,7 @@ class RaftSimulationTest {
           member -> network.cut((from, _) -> from.equals(member.id), length()),
           member -> network.cut((_, to) -> to.equals(member.id), length()),
           _ -> split(),
+          member -> network.blockPort(member.id, length()),
           _ -> split(),
           member -> ambush(member, director),
           _ -> huntLeaders(director));
