@@ -6,7 +6,7 @@ Trigger: `bench traffic` or `bench load`, without --reuse, on a cluster whose `c
 Right: the step exits with an error, and the rows are unchanged.
 The control runs plain `bench`, which refuses.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

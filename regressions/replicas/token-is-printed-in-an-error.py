@@ -4,7 +4,7 @@ Promise: a token is shown once; with --json, standard output is one JSON documen
 Trigger: the file of --token-file (or ANABRANCH_TOKEN) has another line after the token, such as a comment.
 Right: a plain error that does not hold the token. The control's file has only the token.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -6,7 +6,7 @@ rehearse something or look at old rows. The copy's nodes exit, since their ports
 Right: `up` fails, as it does for a new folder whose ports are taken; the original's rows are untouched.
 The control stops the original while the copy runs.
 
-Status: open
+Status: fixed
 """
 
 import shutil

@@ -123,12 +123,13 @@ public final class BenchCommand implements Callable<Integer> {
           "Run the standard cycle, or undo it, while other machines run the traffic at --rate.")
   int cycle() throws IOException {
     return onCluster(cluster -> {
+      var run = new Run(cluster, settings);
+      run.requireOwnTables();
       SharedRate.set(cluster.production(), settings.rate);
       return new Message(
-          new Run(cluster, settings)
-              .cycle().phases().stream()
-                  .map(phase -> phase.name() + ": " + phase.seconds() + " s")
-                  .collect(Collectors.joining(", ")));
+          run.cycle().phases().stream()
+              .map(phase -> phase.name() + ": " + phase.seconds() + " s")
+              .collect(Collectors.joining(", ")));
     });
   }
 

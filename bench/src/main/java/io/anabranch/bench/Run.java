@@ -36,6 +36,9 @@ import java.util.LongSummaryStatistics;
 final class Run {
   private static final String SLICE = "slice-";
 
+  /** The comment that tells the benchmark's tables from real ones of the same name. */
+  private static final String MARK = "Made by anabranch bench";
+
   private final Cluster cluster;
   private final Settings settings;
   private final Dataset dataset;
@@ -77,6 +80,7 @@ final class Run {
   void prepare() {
     Database production = cluster.production();
     if (settings.reuse) {
+      requireOwnTables();
       try (Cycle cycle = new Cycle(cluster, dataset)) {
         cycle.undoEarlier();
       }
@@ -92,10 +96,32 @@ final class Run {
               + "; if the benchmark made it, pass --reuse");
     } else {
       production.execute(dataset.definition());
+      production.execute(dataset.parts().stream().map(part -> marking(part.table())).toList());
+    }
+  }
+
+  private static String marking(String table) {
+    return "COMMENT ON TABLE " + table + " IS '" + MARK + "'";
+  }
+
+  /** Each step changes rows or columns, so none may run on a table that somebody else made. */
+  void requireOwnTables() {
+    for (Dataset.Part part : dataset.parts()) {
+      String marked =
+          "SELECT count(*) FROM pg_class WHERE relname = '%s' AND obj_description(oid, 'pg_class') = '%s'"
+              .formatted(part.table(), MARK);
+      if (cluster.production().number(marked) == 0) {
+        throw new ApiException(
+            Problem.Kind.REFUSED,
+            "production has no table "
+                + part.table()
+                + " that the benchmark made. Run 'bench prepare' first, on a cluster that has no such table.");
+      }
     }
   }
 
   Loaded load() {
+    requireOwnTables();
     long start = System.nanoTime();
     new Loader(cluster.production(), cluster.shards())
         .load(
@@ -115,6 +141,7 @@ final class Run {
 
   /** Writes and reads this slice while other work runs, then checks all of it. */
   Report.Slice traffic(Meanwhile meanwhile) throws IOException {
+    requireOwnTables();
     return traffic(cluster.production(), cluster.shards(), settings, cluster.progress(), meanwhile);
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import com.google.common.base.CharMatcher;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
@@ -9,6 +10,7 @@ import io.anabranch.api.config.CommandContext;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Secrets;
+import io.anabranch.cli.local.Monitors;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.node.ClusterCredentials;
 import java.io.IOException;
@@ -113,6 +115,9 @@ final class Anabranch implements CommandContext {
 
   @Override
   public ApiClient client() {
+    if (!isRemote()) {
+      Monitors.requireNoCopyRuns(config(), config().catalogNodes());
+    }
     try {
       SSLContext tls = tls();
       if (tls != null) {
@@ -168,6 +173,15 @@ final class Anabranch implements CommandContext {
   }
 
   String token() throws IOException {
+    String token = readToken();
+    // The HTTP client would quote a token that does not fit a header in its own error.
+    if (!CharMatcher.inRange('!', '~').matchesAllOf(token)) {
+      throw new ConfigException("the token must be one word on one line, with nothing after it");
+    }
+    return token;
+  }
+
+  private String readToken() throws IOException {
     if (tokenFile != null) {
       return Secrets.read(tokenFile);
     }

@@ -4,7 +4,6 @@ import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.Size;
 import io.anabranch.cli.local.LocalCluster;
-import io.anabranch.cli.local.Monitors;
 import io.anabranch.cli.local.Shape;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -81,10 +80,9 @@ final class LocalCommands {
   static final class Down extends Subcommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
-      ClusterConfig config = tool.config();
-      new LocalCluster(config).down();
       tool.print(
-          new Monitors(config).status(), _ -> "Stopped. The data stays in " + tool.folder() + ".");
+          new LocalCluster(tool.config()).down(),
+          _ -> "Stopped. The data stays in " + tool.folder() + ".");
       return ExitCode.DONE;
     }
   }

@@ -2,6 +2,7 @@ package io.anabranch.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.base.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,14 @@ class MainTest {
           .isEqualTo(ExitCode.BAD_USAGE);
     }
     assertThat(dir).doesNotExist();
+  }
+
+  @Test
+  void aTokenWithASecondLineIsBadUsage() throws IOException {
+    Path file = folder.resolve("token");
+    Secrets.write(file, "ab_secret\n# replaced in January\n");
+    assertThat(Main.run("user", "me", "--server=http://127.0.0.1:1", "--token-file=" + file))
+        .isEqualTo(ExitCode.BAD_USAGE);
   }
 
   @Test

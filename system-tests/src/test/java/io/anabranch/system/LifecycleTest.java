@@ -3,15 +3,18 @@ package io.anabranch.system;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.bench.workload.Dataset;
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The main job through the command line, and what is left of it after every kind of stop. */
 class LifecycleTest {
@@ -62,7 +65,7 @@ class LifecycleTest {
   }
 
   @Test
-  void mistakesGetTheirExitCodesAndChangeNothing() throws IOException {
+  void mistakesGetTheirExitCodesAndChangeNothing(@TempDir Path scratch) throws Exception {
     try (var cluster = TestCluster.start(1, 1)) {
       List<Long> pids = cluster.nodes().stream().map(NodeStatus::pid).toList();
       assertThat(cluster.run("up", "--shards", "2").exitCode()).isEqualTo(2);
@@ -76,6 +79,33 @@ class LifecycleTest {
       cluster.up();
       cluster.ok("start-node", "production-1");
       assertThat(cluster.nodes().stream().map(NodeStatus::pid)).containsExactlyElementsOf(pids);
+      theBenchmarkLeavesARealTableAlone(cluster, scratch);
+      aCopyOfTheFolderDoesNotReachTheOriginal(cluster, scratch.resolve("copy"));
+    }
+  }
+
+  private static void theBenchmarkLeavesARealTableAlone(TestCluster cluster, Path results)
+      throws SQLException {
+    cluster.execute(PRODUCTION, Dataset.definition(Dataset.MAIN_TABLE).toArray(String[]::new));
+    for (String step : List.of("load", "traffic --seconds=1", "cycle", "prepare --reuse")) {
+      Outcome outcome = cluster.run(("bench " + step + " --rows=1000 --out=" + results).split(" "));
+      assertThat(outcome.exitCode()).as(step).isEqualTo(3);
+    }
+    assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM charges")).containsExactly("0");
+  }
+
+  private static void aCopyOfTheFolderDoesNotReachTheOriginal(TestCluster cluster, Path copy)
+      throws Exception {
+    cluster.ok("down");
+    assertThat(
+            new ProcessBuilder("cp", "-a", cluster.folder().toString(), copy.toString())
+                .start()
+                .waitFor())
+        .isZero();
+    cluster.up();
+    for (String command : List.of("up", "url production", "start-node catalog-1")) {
+      Outcome outcome = cluster.run((command + " --dir " + copy).split(" "));
+      assertThat(outcome.json().get("message").asText()).as(command).contains("another copy");
     }
   }
 }

@@ -58,6 +58,7 @@ public final class LocalCluster {
     try (var _ = lock(file)) {
       cluster = new LocalCluster(describe(file, shape));
       ClusterCredentials.generate(cluster.config);
+      Monitors.requireNoCopyRuns(cluster.config, cluster.config.nodes());
       for (NodeConfig node : cluster.config.nodes()) {
         cluster.startIfDead(node, List.of());
       }
@@ -70,10 +71,23 @@ public final class LocalCluster {
   }
 
   /** Stops the gateways first, so that what they have begun can still finish on the shards. */
-  public void down() throws IOException {
+  public ClusterStatus down() throws IOException {
     try (var _ = lock(config.file())) {
       stop(config.nodes().stream().filter(node -> node.role() != NodeRole.SHARD).toList());
       stop(config.nodes().stream().filter(node -> node.role() == NodeRole.SHARD).toList());
+      ClusterStatus status = new Monitors(config).status();
+      List<String> left =
+          status.nodes().stream()
+              .filter(node -> node.pid() != 0)
+              .map(node -> node.id() + " (process " + node.pid() + ")")
+              .toList();
+      if (!left.isEmpty()) {
+        throw new IOException(
+            "these nodes still run, since no file in the folder 'run' names their processes: "
+                + String.join(", ", left)
+                + ". Stop them with kill.");
+      }
+      return status;
     }
   }
 
@@ -81,6 +95,7 @@ public final class LocalCluster {
   public ClusterStatus.Node startNode(NodeConfig node, List<String> moreArguments)
       throws IOException {
     try (var _ = lock(config.file())) {
+      Monitors.requireNoCopyRuns(config, config.nodes());
       if (!startIfDead(node, moreArguments) && !moreArguments.isEmpty()) {
         throw new IOException(node.id() + " is running; stop it first");
       }
@@ -161,7 +176,7 @@ public final class LocalCluster {
             nodes,
             status -> {
               // A process has no arguments for a moment while it execs, so one look is not proof.
-              if (Monitors.NOT_RUNNING.equals(status.problem())
+              if (String.valueOf(status.problem()).startsWith(Monitors.NOT_RUNNING)
                   && exits.merge(status.id(), 1, Integer::sum) > 2) {
                 throw new ApiException(
                     Problem.Kind.FAILED,

@@ -1,7 +1,9 @@
 package io.anabranch.cli.local;
 
+import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Json;
+import io.anabranch.api.Problem;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Secrets;
@@ -15,6 +17,8 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -58,24 +62,69 @@ public final class Monitors {
 
   public ClusterStatus.Node status(NodeConfig node) {
     try {
-      return ask(node);
+      ClusterStatus.Node answer = ask(node);
+      return isOfACopy(node, answer)
+          ? absent(
+              node, 0, NOT_RUNNING + ", and the node of " + answer.dataDir() + " has its ports")
+          : answer;
     } catch (IOException e) {
       long pid = new NodeProcess(config, node).find().map(ProcessHandle::pid).orElse(0L);
-      List<Integer> shards =
-          node.role() == ClusterStatus.NodeRole.CATALOG
-              ? List.of(0)
-              : Placement.shardsOn(node, topology);
-      return new ClusterStatus.Node(
-          node.id(),
-          node.cluster(),
-          node.role(),
-          pid,
-          node.dataDir().toString(),
-          false,
-          false,
-          shards.stream().map(shard -> new ClusterStatus.Replica(shard, false, false)).toList(),
-          pid == 0 && NodeConfig.isLoopback(node.host()) ? NOT_RUNNING : NOT_ANSWERING);
+      return absent(
+          node, pid, pid == 0 && NodeConfig.isLoopback(node.host()) ? NOT_RUNNING : NOT_ANSWERING);
     }
+  }
+
+  /**
+   * Throws if another copy of this folder runs in place of one of the nodes. A copy has the same
+   * ports and credentials, so it would take every command that is meant for this one.
+   */
+  public static void requireNoCopyRuns(ClusterConfig config, List<NodeConfig> nodes) {
+    for (NodeConfig node : nodes) {
+      if (hasLocalData(node) && new NodeProcess(config, node).find().isEmpty()) {
+        new Monitors(config).requireNoCopyAnswers(node);
+      }
+    }
+  }
+
+  private void requireNoCopyAnswers(NodeConfig node) {
+    try {
+      ClusterStatus.Node answer = ask(node);
+      if (isOfACopy(node, answer)) {
+        throw new ApiException(
+            Problem.Kind.FAILED,
+            "another copy of this cluster is running on its ports: %s there uses %s, not %s. Stop that one first."
+                .formatted(node.id(), answer.dataDir(), node.dataDir()));
+      }
+    } catch (IOException e) {
+      // Nothing answers there that takes this folder's credentials.
+    }
+  }
+
+  private static boolean isOfACopy(NodeConfig node, ClusterStatus.Node answer) throws IOException {
+    Path theirs = Path.of(answer.dataDir());
+    return hasLocalData(node)
+        && !(Files.exists(theirs) && Files.isSameFile(theirs, node.dataDir()));
+  }
+
+  private static boolean hasLocalData(NodeConfig node) {
+    return NodeConfig.isLoopback(node.host()) && Files.exists(node.dataDir());
+  }
+
+  private ClusterStatus.Node absent(NodeConfig node, long pid, String problem) {
+    List<Integer> shards =
+        node.role() == ClusterStatus.NodeRole.CATALOG
+            ? List.of(0)
+            : Placement.shardsOn(node, topology);
+    return new ClusterStatus.Node(
+        node.id(),
+        node.cluster(),
+        node.role(),
+        pid,
+        node.dataDir().toString(),
+        false,
+        false,
+        shards.stream().map(shard -> new ClusterStatus.Replica(shard, false, false)).toList(),
+        problem);
   }
 
   /** Waits until the condition holds for all the nodes at once, and returns their states. */
