@@ -9,7 +9,7 @@ shard 0, and it is started twice. Its sound replica of shard 1 stays down with i
 
 Right: the node starts, refetches shard 0 and is up. The control flips no bit.
 
-Status: open
+Status: fixed, checked
 """
 
 import glob

@@ -6,7 +6,7 @@ fails its build. The leader then refuses the merge, stays the leader, keeps the 
 Trigger: while production-1 is stopped, one bit flips in a table's file. It leads again, and a merge rewrites the table.
 Right: the merge completes, at the latest when it is tried again. The control flips no bit.
 
-Status: open
+Status: fixed
 """
 
 import glob

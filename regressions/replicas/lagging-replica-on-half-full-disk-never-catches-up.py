@@ -11,7 +11,7 @@ Right: it is up again within 4 minutes; the script waits 60 s, where the control
 The control gives it a disk of 2,600 MB.
 Needs root, to mount a small disk.
 
-Status: open
+Status: fixed
 """
 
 import io

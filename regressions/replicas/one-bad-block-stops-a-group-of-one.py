@@ -9,7 +9,7 @@
 Trigger: one flipped bit, in a table's file or in the log, while the node is stopped.
 Right: the other table is read and written as before. The control flips no bit.
 
-Status: open
+Status: fixed
 """
 
 import glob

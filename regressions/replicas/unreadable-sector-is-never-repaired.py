@@ -13,7 +13,7 @@ flush every 3 s for ever, since that keeps the same file.
 Right: a read may fail once, as with XX001; then a sound replica answers, and this one replaces its files.
 The control flips no bit.
 
-Status: open
+Status: fixed
 """
 
 import glob

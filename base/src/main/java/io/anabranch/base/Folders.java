@@ -1,6 +1,8 @@
 package io.anabranch.base;
 
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -36,6 +38,14 @@ public final class Folders {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the size of all files below a folder, which may be absent. */
+  public static long bytes(Path folder) {
+    return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile()))
+        .filter(File::isFile)
+        .mapToLong(File::length)
+        .sum();
   }
 
   public static long freeBytes(Path folder) {

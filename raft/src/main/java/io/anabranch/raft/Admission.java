@@ -127,13 +127,21 @@ final class Admission {
    */
   CompletableFuture<Void> leave(@Nullable NodeId holder) {
     left = true;
+    if (replica.config.peers().isEmpty()) {
+      // Nobody holds a token, but where the log ended tells the next start what damage has cost.
+      held(new TokenHeld(life));
+      return inTime(tokenSaved);
+    }
     if (holder == null || !isOpen() || replica.config.members().size() != StopTokens.GROUP_SIZE) {
       return CompletableFuture.completedFuture(null);
     }
     replica.log.whenDurable(() -> replica.send(holder, new HoldToken(life)));
-    replica.strand.schedule(
-        Ticks.LENGTH.multipliedBy(Ticks.ALIVE), () -> tokenSaved.complete(null));
-    return tokenSaved;
+    return inTime(tokenSaved);
+  }
+
+  private CompletableFuture<Void> inTime(CompletableFuture<Void> saved) {
+    replica.strand.schedule(Ticks.LENGTH.multipliedBy(Ticks.ALIVE), () -> saved.complete(null));
+    return saved;
   }
 
   void hold(NodeId peer, HoldToken request) {

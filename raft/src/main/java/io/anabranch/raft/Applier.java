@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Feeds committed commands to the state machine, one batch at a time, and answers proposals and
@@ -305,8 +306,18 @@ final class Applier<R> {
 
   /** Replaces the state with a checkpoint taken at the index. */
   CompletableFuture<Void> install(Path folder, long index, Runnable then) {
+    return replace(() -> machine.install(folder), index, then);
+  }
+
+  /** Deletes the state, and applies nothing until a snapshot is installed. */
+  CompletableFuture<Void> clear() {
+    return replace(machine::clear, 0, this::discard);
+  }
+
+  private CompletableFuture<Void> replace(
+      Supplier<CompletableFuture<Void>> replacing, long index, Runnable then) {
     installs++;
-    return CompletableFuture.supplyAsync(() -> machine.install(folder), loop)
+    return CompletableFuture.supplyAsync(replacing, loop)
         .thenCompose(installing -> installing)
         .thenRunAsync(
             () -> {

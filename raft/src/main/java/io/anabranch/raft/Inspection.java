@@ -65,11 +65,15 @@ final class Inspection {
     int group = replica.config.group();
     switch (failure) {
       case null -> LOG.info("Group {} found this replica's files sound", group);
-      case DamagedStateException found -> {
-        damage = String.valueOf(found.getMessage());
-        LOG.warn("Group {} found this replica's files damaged: {}", group, damage);
-      }
+      case DamagedStateException fault -> found(String.valueOf(fault.getMessage()));
       default -> LOG.warn("Group {} could not inspect this replica's files", group, failure);
+    }
+  }
+
+  void found(String finding) {
+    if (damage == null && !replica.applier.needsSnapshot()) {
+      damage = finding;
+      LOG.warn("Group {} found this replica's files damaged: {}", replica.config.group(), finding);
     }
   }
 

@@ -92,7 +92,7 @@ public final class Raft<R> implements RaftGroup<R> {
         List.of(
             transport.receive(config.group(), RaftMessage.class, kinds, this::receive),
             transport.serve(config.group(), SnapshotLender.Borrow.class, kinds, this::lend),
-            files.serve(kinds, replica.snapshots::find));
+            files.serve(kinds, replica.snapshots::find, this::inspect));
     strand.execute(replica::start);
   }
 
@@ -191,6 +191,11 @@ public final class Raft<R> implements RaftGroup<R> {
   @Override
   public void inspect() {
     strand.execute(replica.inspection::start);
+  }
+
+  @Override
+  public void damaged(String finding) {
+    strand.execute(() -> replica.inspection.found(finding));
   }
 
   @Override

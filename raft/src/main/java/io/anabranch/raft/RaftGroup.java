@@ -53,6 +53,9 @@ public interface RaftGroup<R> extends AutoCloseable {
    */
   void inspect();
 
+  /** Like {@link #inspect}, for damage that work has run into, and that so needs no search. */
+  void damaged(String finding);
+
   /**
    * Finishes the proposals in flight and passes leadership to the best placed peer. Completes when
    * another replica leads or the attempt has timed out, and at once on a follower.

@@ -108,7 +108,7 @@ final class Replica {
     snapshots = new SnapshotLender(this, machine);
     inspection = new Inspection(this, machine);
     rewind = new Rewind(this, machine);
-    fetcher = new SnapshotFetcher(this, files);
+    fetcher = new SnapshotFetcher(this, machine, files);
     compaction = new Compaction(this, machine);
     delays = new Delays(config.majority() - 1);
     delayProbe = new DelayProbe(this, delays);
@@ -450,7 +450,7 @@ final class Replica {
     return needsSnapshot() || machine.wantsSnapshot();
   }
 
-  private boolean needsSnapshot() {
+  boolean needsSnapshot() {
     return applier.needsSnapshot() || (following != null && following.beyondLog());
   }
 
@@ -611,12 +611,16 @@ final class Replica {
       case CANNOT_WRITE ->
           "cannot write its log: "
               + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
-      case NEEDS_SNAPSHOT -> "needs a snapshot from a peer";
+      case NEEDS_SNAPSHOT ->
+          "needs a snapshot from a peer"
+              + (fetcher.lackOfRoom() == null ? "" : ", but " + fetcher.lackOfRoom());
       case BLOCKED -> "is stuck in one task, perhaps on its disk";
       case STALLED ->
-          Objects.requireNonNullElse(
-              machine.waiting(),
-              "cannot apply the command after index " + applier.appliedIndex() + " yet");
+          inspection.damage() != null
+              ? "cannot go on until a peer replaces its damaged files: " + inspection.damage()
+              : Objects.requireNonNullElse(
+                  machine.waiting(),
+                  "cannot apply the command after index " + applier.appliedIndex() + " yet");
       case DAMAGED ->
           "has damaged files, and works on until a peer can replace them: " + inspection.damage();
       case READY, SHORT_OF_DISK -> {

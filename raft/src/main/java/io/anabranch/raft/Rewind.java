@@ -65,7 +65,10 @@ final class Rewind {
                 (_, failure) -> {
                   running = false;
                   restTicks = REST_TICKS;
-                  if (failure != null) {
+                  if (failure != null
+                      && Futures.cause(failure) instanceof DamagedStateException fault) {
+                    replica.inspection.found(String.valueOf(fault.getMessage()));
+                  } else if (failure != null) {
                     LOG.warn(
                         "Group {} could not go back, and will try again: {}",
                         replica.config.group(),
@@ -78,6 +81,9 @@ final class Rewind {
 
   private CompletableFuture<?> install(long index) {
     if (!wanted || index < replica.log.oldestIndex()) {
+      if (wanted) {
+        replica.inspection.found("its store has stopped, and its log cannot replay the rest");
+      }
       return replica.scheduler.offload(() -> SnapshotFetcher.delete(folder));
     }
     replica.applier.discard();

@@ -8,12 +8,14 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.raft.SnapshotLender.Borrow;
 import io.anabranch.raft.SnapshotLender.Offer;
+import io.anabranch.raft.StateMachine.Room;
 import io.anabranch.raft.log.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ final class SnapshotFetcher {
   private static final int RENEWALS_PER_LEASE = 6;
 
   private final Replica replica;
+  private final StateMachine<?> machine;
   private final FileTransfer files;
   private final Path folder;
   private CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
@@ -38,18 +41,26 @@ final class SnapshotFetcher {
   private int checkingTicks;
   private boolean running;
   private boolean closed;
+  private boolean beganWithRoom;
+  private @Nullable String lackOfRoom;
   private int restTicks;
   private long unwantedTicks;
   private volatile Priority priority = Priority.AWAITED;
 
-  SnapshotFetcher(Replica replica, FileTransfer files) {
+  SnapshotFetcher(Replica replica, StateMachine<?> machine, FileTransfer files) {
     this.replica = replica;
+    this.machine = machine;
     this.files = files;
     folder = replica.config.folder().resolve("incoming");
   }
 
   boolean running() {
     return running;
+  }
+
+  /** Returns why the last snapshot on offer was not fetched, if the disk was the reason. */
+  @Nullable String lackOfRoom() {
+    return lackOfRoom;
   }
 
   void tick(@Nullable NodeId leader) {
@@ -60,7 +71,8 @@ final class SnapshotFetcher {
     boolean wanted = replica.wantsSnapshot() || replica.inspection.damage() != null;
     unwantedTicks = leader == null || wanted ? 0 : unwantedTicks + 1;
     priority = replica.snapshotPriority();
-    if (unwantedTicks >= Ticks.SECOND) {
+    // The node's other shards may have taken the room. The next try resumes, and counts it again.
+    if (unwantedTicks >= Ticks.SECOND || (beganWithRoom && machine.shortOfDisk())) {
       copying.cancel(false);
     }
     if (!running && unwantedTicks == Ticks.SNAPSHOT_LEASE) {
@@ -113,6 +125,52 @@ final class SnapshotFetcher {
       replica.send(leader, new RaftMessage.SnapshotDone());
       return CompletableFuture.completedFuture(null);
     }
+    return (replica.needsSnapshot() ? makeRoom(offer) : CompletableFuture.completedFuture(null))
+        .thenComposeAsync(_ -> fetch(leader, offer), replica.strand);
+  }
+
+  /** The state is of no more use, and the leader has offered another, so it may go first. */
+  private CompletableFuture<?> makeRoom(Offer offer) {
+    long bytes = offer.manifest().totalBytes();
+    return replica
+        .scheduler
+        .offload(() -> machine.roomFor(bytes - FileTransfer.partialBytes(folder)))
+        .thenComposeAsync(
+            room -> {
+              lackOfRoom =
+                  room == Room.NONE
+                      ? "its disk has no room for the " + Math.ceilDiv(bytes, 1 << 20) + " MB"
+                      : null;
+              return switch (room) {
+                case BESIDE_THE_STATE -> CompletableFuture.completedFuture(null);
+                case IN_PLACE_OF_THE_STATE -> clearState();
+                case NONE ->
+                    files
+                        .deletePartial(folder)
+                        .thenRun(() -> {
+                          throw new UncheckedIOException(new IOException("the disk has no room"));
+                        });
+              };
+            },
+            replica.strand);
+  }
+
+  private CompletableFuture<Void> clearState() {
+    if (closed || !replica.needsSnapshot() || replica.liveLeader() == null) {
+      return CompletableFuture.failedFuture(new CancellationException("it is no longer on offer"));
+    }
+    replica.refetch("a snapshot does not fit beside it");
+    CompletableFuture<Void> clearing =
+        replica.quiet().thenComposeAsync(_ -> replica.applier.clear(), replica.strand);
+    installing = clearing;
+    return clearing;
+  }
+
+  private CompletableFuture<?> fetch(NodeId leader, Offer offer) {
+    if (closed) {
+      return CompletableFuture.completedFuture(null);
+    }
+    beganWithRoom = !machine.shortOfDisk();
     LOG.info(
         "Group {} fetches a snapshot of {} bytes from {}",
         replica.config.group(),

@@ -37,6 +37,13 @@ public interface StateMachine<R> {
     }
   }
 
+  /** Where the disk has room for a snapshot. */
+  enum Room {
+    BESIDE_THE_STATE,
+    IN_PLACE_OF_THE_STATE,
+    NONE
+  }
+
   /** Returns the index of the last command applied, or 0. Read at open and after an install. */
   long appliedIndex();
 
@@ -155,4 +162,17 @@ public interface StateMachine<R> {
    * earlier stall is forgotten.
    */
   CompletableFuture<Void> install(Path folder);
+
+  /** Says how so many more bytes of a snapshot would fit. Runs off the loop and may block. */
+  default Room roomFor(long bytes) {
+    return Room.BESIDE_THE_STATE;
+  }
+
+  /**
+   * Replaces the state with an empty one, to free its disk, as {@link #install} would. It follows
+   * only {@link Room#IN_PLACE_OF_THE_STATE}.
+   */
+  default CompletableFuture<Void> clear() {
+    throw new UnsupportedOperationException("this state always leaves room for a snapshot");
+  }
 }

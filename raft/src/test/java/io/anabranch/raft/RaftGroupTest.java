@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
@@ -14,6 +15,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.memory.MemoryNetwork;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -192,6 +194,30 @@ class RaftGroupTest {
     members.getFirst().open();
     scheduler.await(leader().group.readBarrier(leader().leading));
     assertThat(leader().state.lengths()).containsExactly(1, 5000);
+  }
+
+  @Test
+  void loneReplicaStartsOnADamagedLogOnlyIfItsStateHasEveryEntry() throws IOException {
+    start(1);
+    Member lone = leader();
+    scheduler.await(lone.group.propose(lone.leading, Bytes.utf8("spoiled")));
+    Member.State early = lone.state;
+    write(1);
+    write(2);
+    lone.crash();
+    for (Path file : Folders.list(lone.config.folder().resolve("log"))) {
+      String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+      Files.writeString(file, content.replace("spoiled", "SPOILED"), StandardCharsets.ISO_8859_1);
+    }
+    Member.State whole = lone.state;
+    lone.state = early;
+    assertThatThrownBy(lone::open).hasMessageContaining("damaged");
+    network.leave(lone.config.self());
+    lone.state = whole;
+    lone.open();
+    until(() -> lone.group.status().caughtUp() && lone.leading == lone.group.status().term());
+    write(3);
+    awaitEverywhere(7, 1, 2, 3);
   }
 
   @Test

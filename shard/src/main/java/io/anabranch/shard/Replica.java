@@ -124,7 +124,7 @@ final class Replica implements ShardHost, LocalShard {
                       task.run();
                       return true;
                     }));
-    load();
+    loadOrSetAside();
     watchDisk();
     expireVersions();
     var raftConfig =
@@ -138,13 +138,56 @@ final class Replica implements ShardHost, LocalShard {
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
   }
 
+  /** Opening a store reads only some of its records, so damage to the others shows here. */
+  private void loadOrSetAside() {
+    try {
+      load();
+    } catch (StoreException e) {
+      if (!StoreException.isDamage(e)) {
+        throw e;
+      }
+      store.abandon();
+      replaceStore(folders.replaceDamaged(e));
+      holdsDamaged = true;
+    }
+  }
+
+  /** Makes memory agree with the store again, after a batch has failed. */
+  void reload() {
+    try {
+      load();
+    } catch (StoreException e) {
+      if (!StoreException.isDamage(e)) {
+        throw e;
+      }
+      // Memory now holds only some of the records, so it must answer nobody.
+      stopLeading();
+      raft().refetch("its records are damaged: " + e.getMessage());
+    }
+  }
+
+  private void watchStore() {
+    if (store.takeSuspicion()) {
+      inspect();
+    }
+    try {
+      if (disks.isAboveFloor() && store.wedged()) {
+        raft().rewind("its store stopped when the disk failed");
+      }
+    } catch (StoreException e) {
+      if (damage() == null) {
+        report(e);
+      }
+    }
+  }
+
   private void watchDisk() {
     disks.look(store.freeDiskBytes());
     if (disks.isShort()) {
       peers.forEach(peer -> transport.send(peer, shard(), new PeerRequests.ShortOfDisk()));
     }
-    if (raft != null && disks.isAboveFloor() && store.wedged()) {
-      raft.rewind("its store stopped when the disk failed");
+    if (raft != null) {
+      watchStore();
     }
     if (holdsDamaged && raft != null && raft.status().caughtUp() && store.appliedIndex() > 0) {
       holdsDamaged = false;
@@ -158,7 +201,7 @@ final class Replica implements ShardHost, LocalShard {
     loop.schedule(Versions.TICK, this::expireVersions);
   }
 
-  void load() {
+  private void load() {
     versions.clear();
     store.onProgress(() -> {
       versions().storeChanged();
@@ -360,7 +403,7 @@ final class Replica implements ShardHost, LocalShard {
     SqlState sqlState =
         switch (fault.kind()) {
           case DAMAGED -> {
-            refetch("its store is damaged");
+            refetch(String.valueOf(fault.getMessage()));
             yield SqlState.DATA_CORRUPTED;
           }
           case DISK_FULL -> SqlState.DISK_FULL;
@@ -400,7 +443,12 @@ final class Replica implements ShardHost, LocalShard {
 
   @Override
   public void refetch(String reason) {
-    raft().refetch(reason);
+    raft().damaged(reason);
+  }
+
+  @Override
+  public void discard(String reason) {
+    scheduler.offload(folders::markDiscarded).thenRun(() -> raft().refetch(reason));
   }
 
   @Override

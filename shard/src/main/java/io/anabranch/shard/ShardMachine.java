@@ -14,6 +14,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.switching.DigestComparison;
+import io.anabranch.shard.term.DiskWatch;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
@@ -97,8 +98,8 @@ final class ShardMachine implements StateMachine<Long> {
     } catch (StoreException e) {
       // What the failed batch did in memory must go with it.
       replica.store().discardBatch();
-      replica.load();
       replica.report(e);
+      replica.reload();
       replica.loop().schedule(DISK_RETRY, () -> replica.raft().resume());
       results
           .subList(
@@ -246,7 +247,12 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public long durableIndex() {
-    return replica.store().durableIndex();
+    try {
+      return replica.store().durableIndex();
+    } catch (StoreException e) {
+      replica.report(e);
+      return 0;
+    }
   }
 
   @Override
@@ -265,7 +271,11 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public long salvage(Path folder) {
-    return replica.store().salvage(folder);
+    try {
+      return replica.store().salvage(folder);
+    } catch (StoreException e) {
+      throw forRaft(e);
+    }
   }
 
   @Override
@@ -284,10 +294,27 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public Room roomFor(long bytes) {
+    return DiskWatch.roomFor(bytes, replica.store().freeDiskBytes(), folders.bytes());
+  }
+
+  @Override
+  public CompletableFuture<Void> clear() {
+    return replaceStore(() -> {
+      folders.deleteDamaged();
+      return folders.adoptEmpty();
+    });
+  }
+
+  @Override
   public CompletableFuture<Void> install(Path folder) {
+    return replaceStore(() -> folders.adopt(folder));
+  }
+
+  private CompletableFuture<Void> replaceStore(Supplier<Store> opening) {
     Scheduler scheduler = replica.scheduler();
     return scheduler
-        .offload(() -> folders.adopt(folder))
+        .offload(opening)
         .thenApplyAsync(replica::replaceStore, replica.loop())
         .thenCompose(old ->
             scheduler.offload(() -> {

@@ -155,7 +155,7 @@ public final class ShardServer implements AutoCloseable {
             group,
             PeerRequests.Discard.class,
             peers,
-            (_, discard) -> replica.refetch(discard.reason())));
+            (_, discard) -> replica.discard(discard.reason())));
     registrations.add(
         transport.receive(
             group,

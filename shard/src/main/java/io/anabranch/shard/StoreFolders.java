@@ -1,6 +1,7 @@
 package io.anabranch.shard;
 
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.net.Done;
 import io.anabranch.store.Storage;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
 final class StoreFolders {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolders.class);
   private static final String PREFIX = "store-";
+  private static final String DISCARDED = "discarded";
 
   private final Path parent;
   private final Path aside;
@@ -44,6 +46,10 @@ final class StoreFolders {
       DurableFiles.createFolder(parent);
       Path folder = folder(newest());
       boolean existed = Files.exists(folder);
+      if (Files.exists(folder.resolve(DISCARDED))) {
+        LOG.warn("{} was given up before the restart, and is moved to {}", folder, aside);
+        return setAsideAndOpen();
+      }
       try {
         Store store = storage.open(folder, loop);
         deleteOld();
@@ -52,14 +58,51 @@ final class StoreFolders {
         if (e.kind() != StoreException.Kind.DAMAGED || !existed) {
           throw e;
         }
-        LOG.error("{} is damaged, and is moved to {}", folder, aside, e);
-        DurableFiles.delete(aside);
-        DurableFiles.move(folder, aside);
-        return open();
+        return replaceDamaged(e);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Sets the newest store aside, which must be closed, and opens what is left. */
+  Store replaceDamaged(StoreException damage) {
+    LOG.error("The store in {} is damaged, and is moved to {}", parent, aside, damage);
+    return setAsideAndOpen();
+  }
+
+  private Store setAsideAndOpen() {
+    try {
+      DurableFiles.delete(aside);
+      DurableFiles.move(folder(newest()), aside);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return open();
+  }
+
+  /** Keeps a restart from using the present store. */
+  Done markDiscarded() {
+    try {
+      DurableFiles.write(folder(newest()).resolve(DISCARDED), new byte[0]);
+    } catch (IOException e) {
+      LOG.warn("Could not mark the store in {} as given up", parent, e);
+    }
+    return Done.DONE;
+  }
+
+  /** Returns how much disk the stores take, the one that was set aside included. */
+  long bytes() {
+    try {
+      return Folders.bytes(aside) + Folders.bytes(folder(newest()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Makes an empty store the newest, and opens it. */
+  Store adoptEmpty() {
+    return adopt(Folders.create(parent.resolve("empty-store")));
   }
 
   boolean holdsDamaged() {

@@ -3,6 +3,7 @@ package io.anabranch.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
@@ -53,5 +54,15 @@ class StoreFoldersTest {
       assertThat(store.appliedIndex()).isEqualTo(APPLIED);
     }
     assertThat(parent.toFile().list()).containsExactlyInAnyOrder("store-1", "damaged-store");
+  }
+
+  @Test
+  void aStoreThatWasGivenUpIsNotUsedAfterARestart() throws IOException {
+    DurableFiles.delete(snapshot);
+    folders.markDiscarded();
+    try (Store store = folders.open()) {
+      assertThat(store.appliedIndex()).isZero();
+    }
+    assertThat(folders.holdsDamaged()).isTrue();
   }
 }

@@ -119,6 +119,7 @@ final class Purger {
     if (failure == null || Futures.cause(failure) instanceof CancellationException) {
       next();
     } else {
+      rocks.failedInBackground(failure);
       LOG.warn("Could not purge the values of dropped columns", Futures.cause(failure));
       loop.schedule(RETRY_DELAY, this::next);
     }

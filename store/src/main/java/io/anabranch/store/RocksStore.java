@@ -393,6 +393,11 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public boolean takeSuspicion() {
+    return rocks.takeSuspicion();
+  }
+
+  @Override
   public long salvage(Path target) {
     rocks.salvage(target);
     return indexOf(target);

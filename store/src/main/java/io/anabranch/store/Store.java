@@ -99,8 +99,18 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Links a consistent copy into a new folder and returns its applied index. Blocks. */
   long checkpoint(Path folder);
 
-  /** Returns whether a failed write to the disk has stopped the store until it is replaced. */
+  /**
+   * Returns whether a failed write to the disk has stopped the store until it is replaced.
+   *
+   * @throws StoreException if damage has stopped it
+   */
   boolean wedged();
+
+  /**
+   * Returns whether background work has met damage since the last call. It may have been in that
+   * work's own scratch files, so the store's are only under suspicion.
+   */
+  boolean takeSuspicion();
 
   /** Like {@link #checkpoint}, but of only what is durable, so it works when wedged. Blocks. */
   long salvage(Path folder);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoreException extends RuntimeException {
   /** What went wrong. */
   public enum Kind {
-    /** A checksum or a format is wrong: discard the folder and fetch the data again. */
+    /** A checksum or a format is wrong, or a block cannot be read. Only a peer has the data. */
     DAMAGED,
     DISK_FULL,
     INPUT_OUTPUT

@@ -46,6 +46,7 @@ final class StoreLoop implements Loop {
     try {
       rocks.ifOpen(steps.remove());
     } catch (StoreException e) {
+      rocks.failedInBackground(e);
       LOG.error("The store could not write", e);
     } catch (SqlException e) {
       // Closing refuses new views before it waits for the step that is under way.

@@ -122,6 +122,7 @@ final class Sweeper {
     busy = false;
 
     if (failure != null) {
+      rocks.failedInBackground(failure);
       LOG.warn("Could not free unused disk", Futures.cause(failure));
       loop.schedule(RETRY_DELAY, this::request);
     } else if (wanted) {

@@ -3,6 +3,7 @@ package io.anabranch.system;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.anabranch.base.DurableFiles;
@@ -46,6 +47,23 @@ class DamagedFilesTest {
         awaitRepair(List.of(leader, emptied), 2);
       }
       preferredLeader(cluster);
+      assertThat(cluster.query(PRODUCTION, SUM)).containsExactly(WHOLE);
+    }
+  }
+
+  @Test
+  void aLeaderWhoseBuildMeetsABadBlockIsRepaired() throws Exception {
+    try (var cluster = TestCluster.start(1, 3)) {
+      load(cluster, /* ballastMegabytes= */ 0);
+      cluster.ok("branch", "create", "b");
+      cluster.execute("b", "CREATE INDEX ON t (n)");
+      cluster.ok("merge", "request", "b");
+      cluster.ok("merge", "approve", "b");
+      NodeStatus leader = preferredLeader(cluster);
+      damage(leader);
+      // The merge fails, unless the lead moves in time.
+      cluster.run("merge", "apply", "b");
+      awaitRepair(List.of(leader), 1);
       assertThat(cluster.query(PRODUCTION, SUM)).containsExactly(WHOLE);
     }
   }
@@ -134,6 +152,8 @@ class DamagedFilesTest {
           await().until(() -> !cluster.run("branch", "list").output().contains("\"b\""));
         }
         assertThat(cluster.run("status").output()).contains("has damaged files");
+        assertThatThrownBy(() -> cluster.query(PRODUCTION, SUM)).hasMessageContaining("checksum");
+        cluster.execute(PRODUCTION, "INSERT INTO later (id) VALUES (-1)");
       }
     }
   }

@@ -69,7 +69,7 @@ final class CheckpointServer implements AutoCloseable {
         new Leases<>(host, MAX_CHECKPOINTS, folder -> Checkpoints.retire(folder, host.scheduler()));
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
-            .serve(LogServer.READERS, leases::use);
+            .serve(LogServer.READERS, leases::use, host::inspect);
     var checkpoints = new Allowance(host.scheduler()::nanos, CHECKPOINT_BURST);
     var inspections = new Allowance(host.scheduler()::nanos, 1);
     handlers.serve(

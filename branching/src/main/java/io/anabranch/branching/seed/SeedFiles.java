@@ -47,7 +47,8 @@ public final class SeedFiles implements AutoCloseable {
     serving =
         transfer.serve(
             Set.of(NodeKind.BRANCH_SHARD),
-            id -> keep(id) ? Optional.of(folder(id)) : Optional.empty());
+            id -> keep(id) ? Optional.of(folder(id)) : Optional.empty(),
+            host::inspect);
   }
 
   Path folder(String id) {

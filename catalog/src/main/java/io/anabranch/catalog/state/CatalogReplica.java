@@ -39,7 +39,7 @@ public final class CatalogReplica implements StateMachine<Done> {
     this.scheduler = scheduler;
     this.raft = raft;
     this.onLeading = onLeading;
-    this.applied = StateFile.read(folder);
+    this.applied = StateFile.recover(folder);
     this.durableIndex = applied.index();
   }
 

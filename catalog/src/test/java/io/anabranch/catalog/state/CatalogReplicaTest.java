@@ -41,7 +41,10 @@ class CatalogReplicaTest {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length - 2] ^= 1;
     Files.write(file, bytes);
-    assertThatThrownBy(() -> open("source")).hasMessageContaining("damaged");
+    assertThatThrownBy(() -> open("target").install(folder.resolve("source")).join())
+        .hasMessageContaining("damaged");
+    assertThat(open("source").appliedIndex()).as("the log or a peer refills it").isZero();
+    assertThat(folder.resolve("source/catalog.state.damaged")).hasBinaryContent(bytes);
   }
 
   @Test

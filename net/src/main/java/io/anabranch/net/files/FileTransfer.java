@@ -73,9 +73,10 @@ public final class FileTransfer {
    *
    * @param folders finds the folder of a manifest's id, which a peer chose. It is asked for every
    *     piece, on a pool thread, so it can renew a lease.
+   * @param onReadError runs, on a pool thread, when the disk cannot give a piece
    */
   public Transport.Registration serve(
-      Set<NodeKind> readers, Function<String, Optional<Path>> folders) {
+      Set<NodeKind> readers, Function<String, Optional<Path>> folders, Runnable onReadError) {
     var places = new Semaphore(MOST_PIECES_WAITING);
     return transport.serve(
         group,
@@ -90,7 +91,12 @@ public final class FileTransfer {
               .budget()
               .admit(read.priority(), Cost.COPY, charged)
               .thenCompose(_ -> answer(read, folders))
-              .whenComplete((_, _) -> places.release());
+              .whenComplete((_, failure) -> {
+                places.release();
+                if (failure != null && Futures.cause(failure) instanceof UncheckedIOException) {
+                  onReadError.run();
+                }
+              });
         });
   }
 
@@ -165,6 +171,11 @@ public final class FileTransfer {
           lastTurns.remove(folder, turn);
           turn.complete(null);
         });
+  }
+
+  /** Returns how much disk an unfinished fetch of a folder holds. Blocks. */
+  public static long partialBytes(Path folder) {
+    return Folders.bytes(partial(folder));
   }
 
   /** Returns where an unfinished fetch keeps its files. */

@@ -36,6 +36,7 @@ class FileTransferTest {
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private final AtomicInteger piecesLeft = new AtomicInteger(Integer.MAX_VALUE);
+  private final AtomicInteger readErrors = new AtomicInteger();
   private final FileTransfer receiver = transfer(new NodeId("receiver"), NodeKind.BRANCH_SHARD);
   @TempDir Path original;
   @TempDir Path parent;
@@ -52,7 +53,8 @@ class FileTransferTest {
     transfer(SOURCE, NodeKind.PRODUCTION_SHARD)
         .serve(
             Set.of(NodeKind.BRANCH_SHARD),
-            _ -> Optional.of(original).filter(_ -> piecesLeft.getAndDecrement() > 0));
+            _ -> Optional.of(original).filter(_ -> piecesLeft.getAndDecrement() > 0),
+            readErrors::incrementAndGet);
   }
 
   @AfterEach
@@ -118,7 +120,8 @@ class FileTransferTest {
     var lender = new NodeId("lender");
     new FileTransfer(
             network.join(lender, NodeKind.PRODUCTION_SHARD), busy, FileTransfer.Purpose.SEED, 0)
-        .serve(Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original));
+        .serve(
+            Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original), readErrors::incrementAndGet);
     long start = scheduler.nanos();
     spent.spend(Priority.AWAITED, Cost.COPY, 80 << 20);
     fetch("a", lender);
@@ -208,5 +211,13 @@ class FileTransferTest {
   void namesCannotLeaveTheFolder() {
     assertThatThrownBy(() -> new Chunks.Read("a", "../key", 0, 1, null, true))
         .hasMessageContaining("not a file name");
+  }
+
+  @Test
+  void aLenderHearsOfAFileThatItCannotRead() throws IOException {
+    // A folder opens like a file, and then gives no bytes.
+    Files.createFile(Files.createDirectory(original.resolve("unreadable")).resolve("content"));
+    assertThatThrownBy(() -> fetch("a", SOURCE)).isInstanceOf(CallException.class);
+    assertThat(readErrors).hasPositiveValue();
   }
 }

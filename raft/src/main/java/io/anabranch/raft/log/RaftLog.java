@@ -87,8 +87,11 @@ public final class RaftLog {
     tuning = config.tuning();
     boolean hasPeers = config.members().size() > 1;
     ballotFile = new BallotFile(disk);
-    segments = new Segments(disk, scheduler, tuning.segmentBytes(), applied, hasPeers);
     ballot = ballotFile.ballot();
+    Position stoppedAt = ballot.stoppedAt();
+    boolean stateHasAll = stoppedAt != null && stoppedAt.index() <= applied;
+    segments =
+        new Segments(disk, scheduler, tuning.segmentBytes(), applied, hasPeers || stateHasAll);
     Position snapshot = ballot.snapshot();
     if (snapshot != null
         && snapshot.index() <= applied

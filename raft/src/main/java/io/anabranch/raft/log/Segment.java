@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One file of a log: a header that names the entry before it, then records. A record is the
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   static final int RECORD_HEADER_BYTES = 22;
+  private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
   private static final int PAGE_BYTES = 4096;
   private static final int HEADER_BYTES = 64;
   private static final int CHECKSUM_AT = 4;
@@ -53,9 +56,18 @@ final class Segment {
     return new Segment(name, file, header);
   }
 
-  /** Reads a segment up to its first bad record. Returns null if its header is bad. */
+  /**
+   * Reads a segment up to its first bad record. Returns null if its header is bad, or the disk
+   * cannot read it.
+   */
   static @Nullable Segment recover(String name, Disk.File file) throws IOException {
-    ByteBuffer content = file.read(0, Math.toIntExact(file.size()));
+    ByteBuffer content;
+    try {
+      content = file.read(0, Math.toIntExact(file.size()));
+    } catch (IOException e) {
+      LOG.warn("Could not read {}: {}", name, e.toString());
+      return null;
+    }
     Header header = Frames.read(Header.class, content);
     if (header == null) {
       return null;

@@ -34,9 +34,9 @@ final class Segments implements Closeable {
 
   /**
    * Recovers the log. Damage before {@code applied} shortens it at the front. Damage after that
-   * shortens it at the back if peers can supply the rest, and is refused otherwise.
+   * shortens it at the back if peers or the state can supply the rest, and is refused otherwise.
    */
-  Segments(Disk disk, Scheduler scheduler, int segmentBytes, long applied, boolean hasPeers)
+  Segments(Disk disk, Scheduler scheduler, int segmentBytes, long applied, boolean replaceable)
       throws IOException {
     this.disk = disk;
     this.scheduler = scheduler;
@@ -44,12 +44,12 @@ final class Segments implements Closeable {
     List<String> names = disk.list().stream().filter(name -> name.endsWith(SUFFIX)).toList();
     nextNumber = names.isEmpty() ? 0 : Long.parseLong(names.getLast().replace(SUFFIX, "")) + 1;
     if (recover(names, applied)) {
-      if (!hasPeers) {
+      if (!replaceable) {
         close();
         throw new IOException(
             "the log is damaged, and the group has no other replica to repair it from");
       }
-      LOG.warn("The log is damaged; what followed the damage will be fetched again");
+      LOG.warn("The log is damaged; what followed the damage is dropped from it");
     }
     // A fresh segment keeps the remains of a torn write from ever being read as new records.
     startAfter(chain.isEmpty() ? Position.START : chain.getLast().terms().last());

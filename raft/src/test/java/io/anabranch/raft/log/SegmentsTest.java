@@ -105,6 +105,35 @@ class SegmentsTest {
   }
 
   @Test
+  void aSegmentThatTheDiskCannotReadCountsAsDamaged() throws IOException {
+    write(List.of(List.of("first")));
+    var real = new FolderDisk(folder);
+    Disk failing =
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) ->
+                method.getName().equals("open")
+                    ? unreadable(real.open((String) arguments[0]))
+                    : method.invoke(real, arguments));
+    assertThatThrownBy(() -> new Segments(failing, scheduler, 4096, 0, false))
+        .hasMessageContaining("damaged");
+    var segments = new Segments(failing, scheduler, 4096, 0, true);
+    assertThat(segments.terms().lastIndex()).isZero();
+    close(segments);
+  }
+
+  private static Disk.File unreadable(Disk.File file) {
+    return Reflection.newProxy(
+        Disk.File.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("read")) {
+            throw new IOException("Input/output error");
+          }
+          return method.invoke(file, arguments);
+        });
+  }
+
+  @Test
   void tornLastWriteIsDroppedEvenIfItsEndSurvived() throws IOException {
     write(List.of(List.of("first"), List.of("second", "third")));
     spoil("second");

@@ -45,7 +45,7 @@ public interface ShardHost {
   /** Looks again at a command that was waiting for trees, and at the role's unfinished work. */
   void retryApply();
 
-  /** Gives up this replica's data and fetches a snapshot from the leader. */
+  /** Replaces this replica's damaged data, once a peer offers its own. Until then it works on. */
   void refetch(String reason);
 
   /** Checks this replica's files, and replaces them from a peer if they are damaged. Any thread. */

@@ -146,7 +146,7 @@ public final class DigestComparison {
     }
     if (noted.values().stream()
         .anyMatch(digest -> Collections.frequency(noted.values(), digest) >= majority)) {
-      shard.raft().refetch(reason);
+      shard.discard(reason);
       return Agreement.TOO_FEW;
     }
     return answered > noted.size() ? Agreement.TIED : Agreement.DISAGREED;

@@ -1,6 +1,7 @@
 package io.anabranch.shard.term;
 
 import io.anabranch.net.NodeId;
+import io.anabranch.raft.StateMachine.Room;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -56,6 +57,19 @@ public final class DiskWatch {
   /** Returns whether this replica is short. Any thread. */
   public boolean isShort() {
     return freeBytes < RESERVE_BYTES;
+  }
+
+  /** Says how a snapshot fits. It keeps the reserve if it can, and the floor in any case. */
+  public static Room roomFor(long snapshotBytes, long freeBytes, long stateBytes) {
+    for (long kept : new long[] {RESERVE_BYTES, FLOOR_BYTES}) {
+      if (freeBytes - snapshotBytes >= kept) {
+        return Room.BESIDE_THE_STATE;
+      }
+      if (freeBytes + stateBytes - snapshotBytes >= kept) {
+        return Room.IN_PLACE_OF_THE_STATE;
+      }
+    }
+    return Room.NONE;
   }
 
   /** Returns whether there is room to write anything. */

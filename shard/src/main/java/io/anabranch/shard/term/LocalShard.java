@@ -51,6 +51,9 @@ public interface LocalShard {
   /** Says what some proposed bytes hold, so that applying them here needs no decoding. */
   void proposing(Bytes encoded, ShardCommand command);
 
+  /** Stops using this replica's data, which a majority contradicts, even after a restart. */
+  void discard(String reason);
+
   /** Returns the error that a client gets for a failure, and starts a repair if one is needed. */
   SqlException report(Throwable failure);
 }

@@ -82,6 +82,11 @@ final class FakeLog implements RaftGroup<Long> {
   }
 
   @Override
+  public void damaged(String finding) {
+    throw new AssertionError("no part of a commit");
+  }
+
+  @Override
   public void rewind(String reason) {
     throw new AssertionError("no part of a commit");
   }

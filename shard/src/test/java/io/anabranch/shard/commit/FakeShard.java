@@ -81,4 +81,9 @@ record FakeShard(
   public SqlException report(Throwable failure) {
     return (SqlException) Futures.cause(failure);
   }
+
+  @Override
+  public void discard(String reason) {
+    throw new AssertionError(reason);
+  }
 }

@@ -3,6 +3,7 @@ package io.anabranch.shard.term;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.net.NodeId;
+import io.anabranch.raft.StateMachine.Room;
 import org.junit.jupiter.api.Test;
 
 class DiskWatchTest {
@@ -67,5 +68,17 @@ class DiskWatchTest {
 
     assertThat(disks.admits(100, true)).isTrue();
     assertThat(disks.admits(1000, true)).isFalse();
+  }
+
+  @Test
+  void aSnapshotTakesTheStatesPlaceOnlyIfItMustAndThenFits() {
+    long gigabyte = 1L << 30;
+    assertThat(DiskWatch.roomFor(100 * gigabyte, 250 * gigabyte, 100 * gigabyte))
+        .isEqualTo(Room.BESIDE_THE_STATE);
+    assertThat(DiskWatch.roomFor(206 * gigabyte, 144 * gigabyte, 206 * gigabyte))
+        .isEqualTo(Room.IN_PLACE_OF_THE_STATE);
+    assertThat(DiskWatch.roomFor(350 * gigabyte, 144 * gigabyte, 206 * gigabyte))
+        .isEqualTo(Room.NONE);
+    assertThat(DiskWatch.roomFor(1 << 20, SHORT, 0)).isEqualTo(Room.BESIDE_THE_STATE);
   }
 }

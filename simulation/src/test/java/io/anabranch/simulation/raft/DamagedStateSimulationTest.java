@@ -1,5 +1,6 @@
 package io.anabranch.simulation.raft;
 
+import io.anabranch.raft.StateMachine.Room;
 import io.anabranch.simulation.raft.Member.Damage;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +66,48 @@ class DamagedStateSimulationTest {
                         .contains("a bad"));
           });
     }
+  }
+
+  @Test
+  void damageThatWorkMeetsCostsNoStateUntilAPeerOffersOne() {
+    for (int size : List.of(1, 3)) {
+      Group.run(
+          size,
+          group -> {
+            group.members.forEach(member -> member.machine.group().damaged("a bad block"));
+            group.director.sleep(Duration.ofSeconds(5));
+            group.takesWrites();
+          });
+    }
+  }
+
+  @Test
+  void aReplicaMakesRoomForASnapshotOrSaysThatThereIsNone() {
+    Group.run(
+        3,
+        group -> {
+          group.takesWrites();
+          Member cramped = group.world.pick(group.members);
+          cramped.room = Room.NONE;
+          cramped.damage = Damage.BAD_BLOCK;
+          cramped.machine.group().damaged("a bad block");
+          group.until(
+              "it names the disk",
+              () -> String.valueOf(cramped.machine.group().status().waiting()).contains("no room"));
+          cramped.room = Room.IN_PLACE_OF_THE_STATE;
+          if (group.world.chance(0.3)) {
+            group.until(
+                "it makes room",
+                () -> cramped.durable.count() == 0 || cramped.damage == Damage.NONE);
+            cramped.process.crash();
+          } else {
+            group.until("the damage is repaired", () -> cramped.damage == Damage.NONE);
+          }
+          group.takesWrites();
+          group.until("it runs", () -> cramped.process.alive());
+          group.converges();
+        },
+        "cleared state");
   }
 
   private static void damage(Group group, Member member) {

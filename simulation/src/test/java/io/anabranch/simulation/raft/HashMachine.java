@@ -242,6 +242,23 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
+  public Room roomFor(long bytes) {
+    return state.equals(State.EMPTY) && member.room == Room.IN_PLACE_OF_THE_STATE
+        ? Room.BESIDE_THE_STATE
+        : member.room;
+  }
+
+  @Override
+  public CompletableFuture<Void> clear() {
+    return process.offload(() -> {
+      world.count("cleared state");
+      state = State.EMPTY;
+      flush();
+      return null;
+    });
+  }
+
+  @Override
   public CompletableFuture<Void> install(Path folder) {
     return process.offload(() -> {
       try {
@@ -255,6 +272,7 @@ final class HashMachine implements StateMachine<Long> {
             installed,
             state);
         world.check(!Files.exists(folder.resolve(BAD_BLOCK)), "damage does not spread", member.id);
+        world.check(rewinds || roomFor(1) == Room.BESIDE_THE_STATE, "a snapshot fits its disk");
         member.damage = Member.Damage.NONE;
         state = installed;
         member.needsInstall &= rewinds;

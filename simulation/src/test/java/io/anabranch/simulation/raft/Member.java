@@ -6,6 +6,7 @@ import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.RaftTuning;
+import io.anabranch.raft.StateMachine;
 import io.anabranch.simulation.SimulatedDisk;
 import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.SimulatedProcess;
@@ -45,6 +46,7 @@ final class Member {
   Damage damage = Damage.NONE;
   int checkpoints;
   boolean shortOfDisk;
+  StateMachine.Room room = StateMachine.Room.BESIDE_THE_STATE;
   int unfinishedWork;
   boolean awaitsFirstCopy;
   boolean writing = true;

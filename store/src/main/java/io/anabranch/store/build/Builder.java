@@ -234,6 +234,7 @@ public final class Builder {
   }
 
   private void fail(Job job, Throwable failure) {
+    rocks.failedInBackground(failure);
     List<TreeId> members = job.build().members().stream().map(Build.Member::id).toList();
     LOG.error(
         "The build of {} failed, and starts again in {} s",

@@ -5,11 +5,17 @@ import io.anabranch.base.SqlState;
 import io.anabranch.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Turns the checked failures of RocksDB and of files into {@link StoreException}. */
 public final class Failures {
+  /** RocksDB gives a failed read and a failed write one code, and only its words differ. */
+  private static final Pattern FAILED_READ = Pattern.compile("While (pread|reading file)");
+
   private Failures() {}
 
   /** Work on the disk that gives a result. */
@@ -34,6 +40,18 @@ public final class Failures {
     }
   }
 
+  /** Reads from an open file. What the disk cannot give back is as lost as a wrong checksum. */
+  public static <T> T read(Path file, Call<T> call) {
+    try {
+      return call(call);
+    } catch (StoreException e) {
+      throw e.getCause() instanceof ClosedChannelException
+          ? e
+          : new StoreException(
+              StoreException.Kind.DAMAGED, file + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
   public static void run(Action action) {
     call(() -> {
       action.run();
@@ -43,7 +61,11 @@ public final class Failures {
 
   public static StoreException of(RocksDBException e) {
     Status status = e.getStatus();
-    boolean damaged = status != null && status.getCode() == Status.Code.Corruption;
+    boolean damaged =
+        status != null
+            && (status.getCode() == Status.Code.Corruption
+                || (status.getCode() == Status.Code.IOError
+                    && FAILED_READ.matcher(String.valueOf(e.getMessage())).find()));
     return new StoreException(
         damaged ? StoreException.Kind.DAMAGED : kindOfMessage(e),
         String.valueOf(e.getMessage()),

@@ -25,9 +25,9 @@ final class ManifestCheck {
   /** Blocks. */
   static void verify(Path manifest) throws IOException {
     try (InputStream in = Files.newInputStream(manifest)) {
-      for (byte[] block = in.readNBytes(BLOCK_BYTES);
+      for (byte[] block = Failures.read(manifest, () -> in.readNBytes(BLOCK_BYTES));
           block.length > 0;
-          block = in.readNBytes(BLOCK_BYTES)) {
+          block = Failures.read(manifest, () -> in.readNBytes(BLOCK_BYTES))) {
         if (!hasKnownKinds(ByteBuffer.wrap(block).order(ByteOrder.LITTLE_ENDIAN))) {
           throw Failures.damaged(manifest + " has a record of an unknown kind");
         }

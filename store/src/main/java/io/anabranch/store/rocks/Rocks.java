@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
@@ -64,6 +65,7 @@ public final class Rocks implements AutoCloseable {
   private volatile long backlogBytes;
   private boolean closed;
   private volatile boolean closing;
+  private final AtomicBoolean metDamage = new AtomicBoolean();
 
   public Rocks(Path folder, Tuning tuning, Use use) {
     repeatable = tuning.repeatable();
@@ -248,15 +250,32 @@ public final class Rocks implements AutoCloseable {
 
   /**
    * Returns whether a write to the disk has failed. RocksDB then refuses all writes, or stops
-   * compacting, and may never resume. Damage does not count, since a reopening would meet it again.
+   * compacting, and may never resume.
+   *
+   * @throws StoreException if damage has stopped it, which a reopening would meet again
    */
   public boolean wedged() {
     try {
       new Writes(this).commit();
     } catch (StoreException e) {
-      return !StoreException.isDamage(e);
+      if (StoreException.isDamage(e)) {
+        throw e;
+      }
+      return true;
     }
     return call(db -> db.getLongProperty("rocksdb.background-errors") > 0);
+  }
+
+  /** Notes a failure of background work, which has no caller to tell. Any thread. */
+  public void failedInBackground(Throwable failure) {
+    if (StoreException.isDamage(failure)) {
+      metDamage.set(true);
+    }
+  }
+
+  /** Returns whether background work has met damage since the last call. */
+  public boolean takeSuspicion() {
+    return metDamage.getAndSet(false);
   }
 
   /** Links what a crash would leave into a folder that does not exist yet. Blocks. */

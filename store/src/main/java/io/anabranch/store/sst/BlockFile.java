@@ -136,7 +136,7 @@ final class BlockFile implements AutoCloseable {
       stored.length(0).reserve(wanted);
       ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
       while (buffer.position() < length) {
-        if (offset < 0 || Failures.call(() -> read(buffer, offset + buffer.position())) < 0) {
+        if (offset < 0 || Failures.read(path, () -> read(buffer, offset + buffer.position())) < 0) {
           throw damaged("is cut short");
         }
       }
