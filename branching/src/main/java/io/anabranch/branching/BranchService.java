@@ -197,6 +197,7 @@ final class BranchService {
           if (entry == null) {
             throw MirrorData.noSuchBranch();
           }
+          leadership.get().feeder().requireSameHistory();
           return offLoop(reporter(entry));
         });
   }

@@ -1,12 +1,16 @@
 package io.anabranch.catalog;
 
+import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Dispatcher;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.ApiService;
@@ -23,6 +27,7 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.raft.Raft;
@@ -34,6 +39,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -64,7 +70,28 @@ public final class Catalog implements AutoCloseable {
   private volatile @Nullable Office office;
 
   /** What serves requests during one term. */
-  private record Office(Term term, ApiService.Leading api, DdlService ddl) {}
+  private record Office(
+      Term term, ApiService.Leading api, DdlService ddl, StalenessCheck staleness) {
+    /** A stale catalog still answers questions, so that production's data can be reached. */
+    ApiCall.Answer answer(ApiCall call) {
+      Optional<String> problem =
+          call.method().equals(Endpoint.Method.GET.name())
+              ? Optional.empty()
+              : staleness.awaitProblem();
+      return problem
+          .map(stale -> ApiCall.Answer.of(new Problem(Problem.Kind.REFUSED, stale)))
+          .orElseGet(() -> api.answer(call));
+    }
+
+    DdlRequests.DdlProgress run(Peer gateway, DdlRequests.RunDdl request) {
+      boolean production = request.database().equals(DatabaseId.PRODUCTION);
+      (production ? staleness.lookAgain() : staleness.awaitProblem())
+          .ifPresent(stale -> {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, stale);
+          });
+      return ddl.run(gateway, request);
+    }
+  }
 
   private interface Handler<Q, R> {
     R handle(Office office, Peer caller, Q request);
@@ -107,11 +134,11 @@ public final class Catalog implements AutoCloseable {
             () -> opener.open(config, transport, scheduler, catalog.loop, catalog.replica),
             catalog.loop));
     catalog.serve(
-        ApiCall.class, Set.of(NodeKind.CATALOG), (office, _, call) -> office.api().answer(call));
+        ApiCall.class, Set.of(NodeKind.CATALOG), (office, _, call) -> office.answer(call));
     catalog.serve(
         DdlRequests.RunDdl.class,
         GATEWAYS,
-        (office, gateway, request) -> office.ddl().run(gateway, request));
+        (office, gateway, request) -> office.run(gateway, request));
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,
@@ -125,6 +152,13 @@ public final class Catalog implements AutoCloseable {
 
   public RaftGroup<Done> raft() {
     return raft.join();
+  }
+
+  /** Returns why this replica leads a catalog that changes nothing, if it does. */
+  public Optional<String> problem() {
+    return Optional.ofNullable(office)
+        .filter(current -> current.term().isActive())
+        .flatMap(current -> current.staleness().problem());
   }
 
   /** Answers an API request, here or through the leader. Waits by the scheduler. */
@@ -141,7 +175,7 @@ public final class Catalog implements AutoCloseable {
   private ApiCall.Answer askLeader(ApiCall call) {
     NodeId leader = raft().status().leader();
     if (leader == null || leader.equals(transport.self())) {
-      return office().api().answer(call);
+      return office().answer(call);
     }
     CompletableFuture<ApiCall.Answer> answer =
         transport.call(leader, Topology.CATALOG_GROUP, call, FORWARD_TIMEOUT);
@@ -182,13 +216,23 @@ public final class Catalog implements AutoCloseable {
     var leader =
         new Leader(term, scheduler, topology, machines, production, branches, new ProgressBoard());
     ApiService.Leading leading = api.lead(leader);
-    office = new Office(term, leading, new DdlService(leader));
-    during(term, "catalog-dispatcher", new Dispatcher(leader)::run);
+    var staleness = new StalenessCheck(leader);
+    var dispatcher = new Dispatcher(leader);
+    office = new Office(term, leading, new DdlService(leader), staleness);
+    during(term, "catalog-staleness", staleness::run);
+    during(
+        term,
+        "catalog-dispatcher",
+        () -> {
+          staleness.awaitAllClear();
+          dispatcher.run();
+        });
     for (UserPublisher publisher : UserPublisher.forBothClusters(leader)) {
       during(
           term,
           "catalog-users",
           () -> {
+            staleness.awaitAllClear();
             leading.enrolAdmin();
             publisher.run();
           });

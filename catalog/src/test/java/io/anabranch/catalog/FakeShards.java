@@ -95,6 +95,10 @@ final class FakeShards {
         .collect(Collectors.toSet());
   }
 
+  synchronized void loseBranches() {
+    shards.forEach(shard -> shard.branches.clear());
+  }
+
   synchronized boolean hasMirror() {
     return shards.stream().anyMatch(shard -> shard.mirror);
   }
@@ -135,6 +139,13 @@ final class FakeShards {
       serve(
           ShardRequests.PostNotice.class,
           post -> done(post.notice().version() > notice.version(), () -> notice = post.notice()));
+      serve(
+          ShardRequests.ReadCatalogMarks.class,
+          _ ->
+              new ShardRequests.CatalogMarks(
+                  schema(DatabaseId.PRODUCTION).version(),
+                  notice.version(),
+                  switches.keySet().stream().reduce(0L, Math::max)));
       serveSwitches();
       serveCuts();
       serveBranches();
@@ -317,7 +328,11 @@ final class FakeShards {
           BranchRequests.Drop.class,
           drop -> step(drop.branch(), drop.step(), () -> branches.remove(drop.branch())));
       serve(
-          OwnWriteRequests.Summarize.class, _ -> new OwnWriteRequests.Summary(Map.of(), List.of()));
+          OwnWriteRequests.Summarize.class,
+          summarize -> {
+            report(summarize.branch());
+            return new OwnWriteRequests.Summary(Map.of(), List.of());
+          });
       serve(BranchRequests.ListMisfits.class, _ -> Misfit.Listing.NONE);
       serve(BranchRequests.SecureMirror.class, _ -> true);
       serve(BranchRequests.Await.class, await -> report(await.branch()));

@@ -8,6 +8,7 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Role;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.catalog.http.HttpApi;
@@ -127,6 +128,12 @@ final class TestCatalog implements AutoCloseable {
 
   void restartAll() {
     replicas.values().forEach(Catalog::close);
+    ids.forEach(this::start);
+  }
+
+  void restartAllEmpty() {
+    replicas.values().forEach(Catalog::close);
+    ids.forEach(id -> Folders.delete(folder.resolve(id.name())));
     ids.forEach(this::start);
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.node;
 
-import com.google.common.net.HostAndPort;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.catalog.Catalog;
@@ -14,6 +13,7 @@ import io.anabranch.raft.RaftGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** A replica of the catalog, and the HTTP API in front of it. */
 record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) implements Service {
@@ -42,6 +42,11 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
   }
 
   @Override
+  public Optional<String> problem() {
+    return catalog.problem().or(Service.super::problem);
+  }
+
+  @Override
   public void close() {
     metrics.close();
     api.close();
@@ -49,10 +54,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
   }
 
   private static Member member(NodeConfig node) {
-    String sqlAddress =
-        node.role() == NodeRole.GATEWAY
-            ? HostAndPort.fromParts(node.host(), node.clientPort()).toString()
-            : null;
+    String sqlAddress = node.role() == NodeRole.GATEWAY ? GatewayService.sqlAddress(node) : null;
     return new Member(
         new NodeId(node.id()),
         Placement.kindOf(node),

@@ -1,16 +1,27 @@
 package io.anabranch.node;
 
+import com.google.common.net.HostAndPort;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.gateway.Gateway;
 import io.anabranch.net.Lane;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
 import io.anabranch.node.warm.GatewayRehearsal;
+import io.anabranch.protocol.control.HealthRequests.ReadSqlAddress;
+import io.anabranch.protocol.control.HealthRequests.SqlAddress;
 import io.anabranch.raft.RaftGroup;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** A gateway to production or to the branches. */
 record GatewayService(Gateway gateway) implements Service {
+  static String sqlAddress(NodeConfig gateway) {
+    return HostAndPort.fromParts(gateway.host(), gateway.clientPort()).toString();
+  }
+
   static Service start(NodeRuntime node) {
     Preloader.load("model", "protocol", "sql", "gateway");
     NodeConfig config = node.config();
@@ -23,6 +34,13 @@ record GatewayService(Gateway gateway) implements Service {
         && node.topology().production().getFirst().size() > 1) {
       GatewayRehearsal.run(node.clientTls(), node.folder().scratch());
     }
+    var address = new SqlAddress(sqlAddress(config), config.needsTls());
+    node.transport()
+        .serve(
+            Topology.NODE_GROUP,
+            ReadSqlAddress.class,
+            Set.of(NodeKind.CATALOG),
+            (_, _) -> CompletableFuture.completedFuture(address));
     var settings =
         new Gateway.Settings(
             config.listenAddress(config.clientPort()),

@@ -44,6 +44,16 @@ public final class ShardRequests {
   /** Replaces the notice, unless the shard holds one of the same version or a later one. */
   public record PostNotice(Notice notice) implements Request<Done> {}
 
+  /** Reads how far the catalog's orders to production have gone. */
+  public record ReadCatalogMarks() implements Request<CatalogMarks> {}
+
+  /**
+   * What no catalog that gave those orders can be behind.
+   *
+   * @param highestNumber the highest id of a switch or a cut
+   */
+  public record CatalogMarks(long schemaVersion, long noticeVersion, long highestNumber) {}
+
   /** Reads the notice. */
   public record ReadNotice() implements Request<Notice> {}
 }

@@ -74,6 +74,7 @@ public final class Feeder {
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException problem;
+  private volatile @Nullable String divergence;
   private @Nullable Trial trial;
   private boolean offTheLog;
   private long seedWellAtNanos;
@@ -127,7 +128,7 @@ public final class Feeder {
 
   public @Nullable String problem() {
     RuntimeException present = problem;
-    return present == null ? null : String.valueOf(present.getMessage());
+    return present == null ? divergence : String.valueOf(present.getMessage());
   }
 
   /** Throws if waiting will not bring a seed. */
@@ -135,11 +136,24 @@ public final class Feeder {
     if (problem instanceof AllDamagedException damaged) {
       throw new SqlException(SqlState.DATA_CORRUPTED, String.valueOf(damaged.getMessage()));
     }
+    requireSameHistory();
+  }
+
+  /** Throws if the mirror holds writes that production has lost, so that its positions mislead. */
+  public void requireSameHistory() {
+    String present = divergence;
+    if (present != null) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, present);
+    }
+  }
+
+  public boolean diverged() {
+    return divergence != null;
   }
 
   /**
    * Has production pin a view, and runs the task on the loop while the mirror stands at that very
-   * position.
+   * position, or wherever it stands if it has {@linkplain #diverged diverged}.
    */
   public void meetProduction(Consumer<FeedRequests.Pinned> onLoop) {
     meetingsWanted.add(onLoop);
@@ -179,6 +193,7 @@ public final class Feeder {
     Optional<FeedRequests.Checkpoint> faster = fasterLender(view.mirror().seed());
     if (!view.mirror().wanted()) {
       problem = null;
+      divergence = null;
       host.awaitOnLoop(() ->
           host.waiters()
               .until(() -> stopped || host.data().mirror().wanted(), Duration.ofSeconds(10)));
@@ -262,6 +277,7 @@ public final class Feeder {
     writer.log(new MirrorCommand.BeginSeed(checkpoint, missed));
     Failpoints.reach("seed.begun");
     offTheLog = false;
+    divergence = null;
     meeting = null;
     writer.reseeded();
     seedWellAtNanos = host.scheduler().nanos();
@@ -271,6 +287,10 @@ public final class Feeder {
     boolean seeding = view.mirror().seed() != null;
     LogTail received = view.feed().received();
     long applied = view.feed().applied().position();
+    if (divergence != null) {
+      holdStill(received);
+      return;
+    }
     boolean busy = false;
     if (!seeding) {
       meet(applied);
@@ -316,7 +336,14 @@ public final class Feeder {
   /** Returns the entries after a tail, and starts to read on if production has more. */
   private List<LogEntry> fetch(LogTail received, long applied, Duration wait) {
     FeedRequests.LogPage page = read(received.position() + 1, wait);
-    List<LogEntry> entries = chain(received, page.run().entries());
+    List<LogEntry> entries = page.run().entries();
+    // Production's log never gets shorter and never changes, unless all its replicas lose data.
+    if (page.lastPosition() < received.position()
+        || (!entries.isEmpty()
+            && entries.getFirst().intact() && !entries.getFirst().follows(received))) {
+      diverge(received);
+    }
+    chain(received, entries);
     freshness.heard(page, entries, applied);
     if (page.firstHeld() > received.position() + 1) {
       fallOff("production's log cannot be read past position " + received.position());
@@ -329,6 +356,34 @@ public final class Feeder {
               host.scheduler().spawn("feed-ahead", () -> production.readLog(next, Duration.ZERO)));
     }
     return entries;
+  }
+
+  /** The mirror may hold the only copy of what production lost, so no seed may overwrite it. */
+  private void diverge(LogTail received) {
+    if (host.onLoop(() -> host.data().mirror().seed() != null)) {
+      fallOff("production's log does not continue position " + received.position());
+    }
+    String found =
+        "production shard %d has lost writes that its mirror holds, so no branch is fed. 'anabranch branch verify' names the rows. Drop every branch, and the next one copies production afresh"
+            .formatted(host.shard().shard());
+    divergence = found;
+    meeting = null;
+    throw new SqlException(SqlState.DATA_CORRUPTED, found);
+  }
+
+  /** Lets verifications compare, and goes on only if production gets its own history back. */
+  private void holdStill(LogTail received) {
+    for (var wanted = meetingsWanted.peek(); wanted != null; wanted = meetingsWanted.peek()) {
+      keep(new Meeting(production.ask(new FeedRequests.Pin()), wanted));
+    }
+    FeedRequests.LogPage page = production.readLog(received.position() + 1, Duration.ZERO);
+    if (page.run().entries().stream()
+        .limit(1)
+        .anyMatch(first -> first.intact() && first.follows(received))) {
+      divergence = null;
+    } else {
+      host.scheduler().sleep(IDLE_WAIT);
+    }
   }
 
   private FeedRequests.LogPage read(long from, Duration wait) {
@@ -434,12 +489,16 @@ public final class Feeder {
     if (due != null && applied >= due.pinned().position()) {
       meeting = null;
       if (applied == due.pinned().position()) {
-        meetingsWanted.remove();
-        host.onLoop(() -> {
-          due.onLoop().accept(due.pinned());
-          return Done.DONE;
-        });
+        keep(due);
       }
     }
+  }
+
+  private void keep(Meeting due) {
+    meetingsWanted.remove();
+    host.onLoop(() -> {
+      due.onLoop().accept(due.pinned());
+      return Done.DONE;
+    });
   }
 }

@@ -194,7 +194,10 @@ public final class Verifier {
 
   private void againstProduction(Scene scene, SourceCheck check) {
     Branch branch = scene.branch();
-    Optional<Rewind> rewind = Rewind.read(production, scene.applied(), scene.pinned().position());
+    Optional<Rewind> rewind =
+        feeder.diverged()
+            ? Optional.empty()
+            : Rewind.read(production, scene.applied(), scene.pinned().position());
     check.findings().start(scene.applied().position(), rewind.isPresent());
     for (Table table : scene.mirror().schema().tables()) {
       TreeReader mirror = scene.snapshot().tree(scene.mirror().placement(table.id()).rows(), null);

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -150,6 +151,7 @@ final class BranchDriver {
   void pause() {
     for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
       leader.checkCancelled(task);
+      requireKnown();
       secureMirror();
       showCut("pausing", tries);
       if (needsRebase(shards.askAll(new BranchRequests.Await(id, 0, 0)))) {
@@ -169,6 +171,19 @@ final class BranchDriver {
       backOff(tries);
     }
     finish(Branch.Phase.PAUSED);
+  }
+
+  /** Ends the task if a shard has lost the branch, or can no longer feed it, as no retry helps. */
+  private void requireKnown() {
+    try {
+      shards.askAll(new BranchRequests.Await(id, 0, 0));
+    } catch (SqlException e) {
+      if (e.state() == SqlState.INVALID_CATALOG_NAME) {
+        throw new Stopped(
+            new Failure(Problem.Kind.FAILED, e.state(), Refusals.lostBranch(task.databaseName())));
+      }
+      throw e.state() == SqlState.DATA_CORRUPTED ? new Stopped(Failure.of(e)) : e;
+    }
   }
 
   /** Waits for the markers to arrive. A shard skips one while it is seeded again or rebuilding. */

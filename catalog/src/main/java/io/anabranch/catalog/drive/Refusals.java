@@ -92,4 +92,10 @@ public final class Refusals {
   private static String rows(long count) {
     return count == 1 ? "1 row" : count + " rows";
   }
+
+  /** Says that a shard has no trace of a branch, since all its replicas have lost their disks. */
+  public static String lostBranch(String name) {
+    return "the branch cluster has lost branch %1$s, with its own rows; an approved merge can still be applied, or run: anabranch branch drop %1$s"
+        .formatted(name);
+  }
 }

@@ -11,6 +11,7 @@ import io.anabranch.api.Misfits;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Verification;
 import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
@@ -75,7 +76,7 @@ final class BranchReports {
       CatalogState state, Branch branch, List<ShardReport> shards, @Nullable String outage) {
     List<BranchReport> reports = reportsOn(branch, shards);
     BranchState fed = stateOf(state, branch, reports);
-    boolean complete = shards.size() == leader.branches().count();
+    boolean complete = shards.size() == leader.branches().count() && !isLost(branch, shards);
     return new BranchList.Entry(
         branch.name(),
         fed,
@@ -110,6 +111,9 @@ final class BranchReports {
     if (shards.size() < count) {
       return "no answer from %d of %d branch shards".formatted(count - shards.size(), count);
     }
+    if (isLost(branch, shards)) {
+      return Refusals.lostBranch(branch.name());
+    }
     for (BranchReport report : reportsOn(branch, shards)) {
       if (report.building().failure() != null) {
         return "a build failed, and will be tried again: " + report.building().failure();
@@ -134,6 +138,15 @@ final class BranchReports {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
+  }
+
+  /** Returns whether a shard lacks a branch that had started before it was asked, and still is. */
+  private boolean isLost(Branch branch, List<ShardReport> shards) {
+    Branch present = term.state().branches().get(branch.id());
+    return branch.phase() != Branch.Phase.SEEDING
+        && present != null
+        && present.phase() != Branch.Phase.DROPPING
+        && reportsOn(branch, shards).size() < shards.size();
   }
 
   BranchStatus status(String name) {

@@ -6,6 +6,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.HealthRequests.SqlAddress;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.Set;
 
@@ -19,8 +20,8 @@ final class Databases {
     if (!production) {
       Guards.branch(state, name);
     }
-    Member gateway =
-        nodes.gateway(
+    SqlAddress gateway =
+        nodes.sqlAddress(
             production ? NodeKind.PRODUCTION_GATEWAY : NodeKind.BRANCH_GATEWAY,
             caller.name() + "/" + name);
     String password =
@@ -30,9 +31,9 @@ final class Databases {
             .formatted(
                 caller.name(),
                 password,
-                gateway.sqlAddress(),
+                gateway.hostAndPort(),
                 name,
-                gateway.sqlTls() ? "?sslmode=verify-full" : ""));
+                gateway.tls() ? "?sslmode=verify-full" : ""));
   }
 
   static Messages.SchemaText schema(CatalogState state, String name) {

@@ -13,17 +13,22 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.HealthRequests.Health;
 import io.anabranch.protocol.control.HealthRequests.Latency;
+import io.anabranch.protocol.control.HealthRequests.SqlAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /** Asks the nodes themselves how they are, which needs no catalog leader. */
 public final class Nodes {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private final List<Member> members;
+  private final Map<NodeId, SqlAddress> announced = new ConcurrentHashMap<>();
   private final Topology topology;
   private final Transport transport;
   private final Scheduler scheduler;
@@ -63,11 +68,22 @@ public final class Nodes {
         worst.maxMicros() / 1000.0);
   }
 
+  /** Returns a gateway's address as it last gave it, or else as the cluster file does. */
+  SqlAddress sqlAddress(NodeKind kind, String key) {
+    Member gateway = gateway(kind, key);
+    ask(List.of(gateway), new HealthRequests.ReadSqlAddress())
+        .getFirst()
+        .ifPresent(address -> announced.put(gateway.id(), address));
+    return announced.getOrDefault(
+        gateway.id(),
+        new SqlAddress(Objects.requireNonNull(gateway.sqlAddress()), gateway.sqlTls()));
+  }
+
   /**
    * Picks a gateway that is up, if any is. The same key gets the same one, and different keys
    * spread.
    */
-  Member gateway(NodeKind kind, String key) {
+  private Member gateway(NodeKind kind, String key) {
     List<Member> gateways = new ArrayList<>(ofKind(kind));
     if (gateways.isEmpty()) {
       throw new ApiException(Problem.Kind.FAILED, "that cluster has no gateway");

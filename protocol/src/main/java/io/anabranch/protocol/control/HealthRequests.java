@@ -26,6 +26,12 @@ public final class HealthRequests {
   /** One Raft replica on the node. The catalog's group is shard 0. */
   public record ReplicaHealth(int shard, boolean leader, boolean settled) {}
 
+  /** Answered by gateways, since the catalog's cluster file may name one that was replaced. */
+  public record ReadSqlAddress() implements Request<SqlAddress> {}
+
+  /** Where a gateway takes clients, and whether they must use TLS. */
+  public record SqlAddress(String hostAndPort, boolean tls) {}
+
   /** Answered by production's gateways. */
   public record SampleLatency() implements Request<Latency> {}
 

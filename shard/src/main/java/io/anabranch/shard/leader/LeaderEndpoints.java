@@ -18,6 +18,7 @@ import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
 import io.anabranch.shard.state.Applier;
+import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
@@ -216,6 +217,16 @@ public final class LeaderEndpoints {
     serve(SwitchRequests.Measure.class, catalog, this::measure);
 
     serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
+    read(ShardRequests.ReadCatalogMarks.class, catalog, (term, _) -> marks(term));
+  }
+
+  private static ShardRequests.CatalogMarks marks(Term term) {
+    return new ShardRequests.CatalogMarks(
+        term.database(DatabaseId.PRODUCTION).schema().version(),
+        term.state().notice().version(),
+        term.state().switches().values().stream()
+            .mapToLong(DatabaseSwitches::newest)
+            .reduce(term.state().marker().cutId(), Math::max));
   }
 
   private CompletableFuture<SwitchRequests.Sizes> measure(
