@@ -340,7 +340,8 @@ public final class Feeder {
     // Production's log never gets shorter and never changes, unless all its replicas lose data.
     if (page.lastPosition() < received.position()
         || (!entries.isEmpty()
-            && entries.getFirst().intact() && !entries.getFirst().follows(received))) {
+            && entries.getFirst().intact()
+            && !entries.getFirst().follows(received))) {
       diverge(received);
     }
     chain(received, entries);

@@ -2,6 +2,8 @@ package io.anabranch.catalog.service;
 
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Rewrites;
 import io.anabranch.catalog.drive.Shards;
@@ -98,6 +100,12 @@ final class Reviewer {
       return review.with(rows(leader.branches().withPatience(BRIEF), branch, change));
     } catch (CallException _) {
       return review;
+    } catch (SqlException e) {
+      // The shards have lost the branch, and its merge needs only what the catalog holds.
+      if (e.state() == SqlState.INVALID_CATALOG_NAME) {
+        return review;
+      }
+      throw e;
     }
   }
 
