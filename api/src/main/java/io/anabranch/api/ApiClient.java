@@ -180,23 +180,27 @@ public final class ApiClient {
   }
 
   public Operation finishMerge(String branch) {
-    return call(Endpoint.MERGE_FINISH, branch);
+    return finishMerge(branch, Messages.Target.LATEST);
+  }
+
+  public Operation finishMerge(String branch, Messages.Target merge) {
+    return call(Endpoint.MERGE_FINISH, branch, merge);
   }
 
   public MergeStatus swapMerge(String branch) {
-    return call(Endpoint.MERGE_SWAP, branch);
+    return call(Endpoint.MERGE_SWAP, branch, Messages.Target.LATEST);
   }
 
   public MergeStatus pauseMerge(String branch) {
-    return call(Endpoint.MERGE_PAUSE, branch);
+    return call(Endpoint.MERGE_PAUSE, branch, Messages.Target.LATEST);
   }
 
   public MergeStatus resumeMerge(String branch) {
-    return call(Endpoint.MERGE_RESUME, branch);
+    return call(Endpoint.MERGE_RESUME, branch, Messages.Target.LATEST);
   }
 
   public MergeStatus cancelMerge(String branch) {
-    return call(Endpoint.MERGE_CANCEL, branch);
+    return call(Endpoint.MERGE_CANCEL, branch, Messages.Target.LATEST);
   }
 
   /** Follows a merge until it is settled. A blocked or refused one is returned with its problem. */

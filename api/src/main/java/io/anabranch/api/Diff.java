@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * The three-way diff of a branch.
  *
- * @param revision counts the branch's edits; an approval may name it
+ * @param revision names this diff and no other, so that an approval can name it
  */
 public record Diff(
     List<Change> changes,

@@ -8,6 +8,7 @@ import io.anabranch.api.Messages.Empty;
 import io.anabranch.api.Messages.RequestMerge;
 import io.anabranch.api.Messages.Roles;
 import io.anabranch.api.Messages.SchemaText;
+import io.anabranch.api.Messages.Target;
 import io.anabranch.api.Messages.WaitFor;
 import io.anabranch.api.Messages.Waited;
 import io.anabranch.api.Messages.WriteLatency;
@@ -74,19 +75,17 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
           Method.POST, "/branches/{name}/merge/approve", Approve.class, MergeStatus.class);
   public static final Endpoint<Apply, MergeStatus> MERGE_APPLY =
       new Endpoint<>(Method.POST, "/branches/{name}/merge/apply", Apply.class, MergeStatus.class);
-  public static final Endpoint<Empty, MergeStatus> MERGE_SWAP =
-      post("/branches/{name}/merge/swap", MergeStatus.class);
-  public static final Endpoint<Empty, MergeStatus> MERGE_PAUSE =
-      post("/branches/{name}/merge/pause", MergeStatus.class);
-  public static final Endpoint<Empty, MergeStatus> MERGE_RESUME =
-      post("/branches/{name}/merge/resume", MergeStatus.class);
-  public static final Endpoint<Empty, MergeStatus> MERGE_CANCEL =
-      post("/branches/{name}/merge/cancel", MergeStatus.class);
+  public static final Endpoint<Target, MergeStatus> MERGE_SWAP = onMerge("swap", MergeStatus.class);
+  public static final Endpoint<Target, MergeStatus> MERGE_PAUSE =
+      onMerge("pause", MergeStatus.class);
+  public static final Endpoint<Target, MergeStatus> MERGE_RESUME =
+      onMerge("resume", MergeStatus.class);
+  public static final Endpoint<Target, MergeStatus> MERGE_CANCEL =
+      onMerge("cancel", MergeStatus.class);
   public static final Endpoint<Messages.Revert, Operation> MERGE_REVERT =
       new Endpoint<>(
           Method.POST, "/branches/{name}/merge/revert", Messages.Revert.class, Operation.class);
-  public static final Endpoint<Empty, Operation> MERGE_FINISH =
-      post("/branches/{name}/merge/finish", Operation.class);
+  public static final Endpoint<Target, Operation> MERGE_FINISH = onMerge("finish", Operation.class);
   public static final Endpoint<Empty, MergeStatus> MERGE_WAIT =
       post("/branches/{name}/merge/wait", MergeStatus.class);
 
@@ -108,5 +107,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
 
   private static <R> Endpoint<Empty, R> post(String path, Class<R> answer) {
     return new Endpoint<>(Method.POST, path, Empty.class, answer);
+  }
+
+  private static <R> Endpoint<Target, R> onMerge(String verb, Class<R> answer) {
+    return new Endpoint<>(Method.POST, "/branches/{name}/merge/" + verb, Target.class, answer);
   }
 }

@@ -15,5 +15,6 @@ public record MergeHistory(List<Entry> merges) {
       @Nullable String appliedBy,
       String requestedAt,
       @Nullable String endedAt,
-      List<Diff.Change> changes) {}
+      List<Diff.Change> changes,
+      @Nullable String revertibleUntil) {}
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether nothing more will happen without a command
  * @param waitingFor the branches whose merges are ahead of this one
  * @param problem why it is blocked or refused
- * @param revision of the branch, as in its diff
+ * @param revision of the diff that it shows
  * @param owner who created the branch
  * @param authors who created, edited or requested it, and so may not approve it
  * @param ownRows the rows written on the branch, which stay behind

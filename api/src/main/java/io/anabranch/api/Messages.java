@@ -26,15 +26,25 @@ public final class Messages {
     public static final RequestMerge CHECKED = new RequestMerge(false, false);
   }
 
-  /** Approves a merge; with a revision, only if that is the one that was requested. */
+  /** Approves the diff that has this revision, or without one the diff that was requested. */
   public record Approve(@Nullable Long revision) {}
+
+  /** Names the merge that a command is meant for. Without an id, that is the branch's latest. */
+  public record Target(@Nullable Long id) {
+    public static final Target LATEST = new Target(null);
+  }
 
   /**
    * Starts a merge, or carries a blocked one on.
    *
    * @param keepSeconds for how long after the swap it can be reverted; null for 30 minutes
+   * @param id as in {@link Target}
    */
-  public record Apply(boolean postponeSwap, @Nullable Long keepSeconds) {
+  public record Apply(boolean postponeSwap, @Nullable Long keepSeconds, @Nullable Long id) {
+    public Apply(boolean postponeSwap, @Nullable Long keepSeconds) {
+      this(postponeSwap, keepSeconds, null);
+    }
+
     public Apply(boolean postponeSwap) {
       this(postponeSwap, null);
     }
@@ -45,9 +55,14 @@ public final class Messages {
    *
    * @param fill each a {@code column = expression}, for the rows that have no old value
    * @param discardNewData whether what was written to added columns and tables may be lost
+   * @param id as in {@link Target}
    */
-  public record Revert(@Nullable List<String> fill, boolean discardNewData) {
+  public record Revert(@Nullable List<String> fill, boolean discardNewData, @Nullable Long id) {
     public static final Revert PLAIN = new Revert(null, false);
+
+    public Revert(@Nullable List<String> fill, boolean discardNewData) {
+      this(fill, discardNewData, null);
+    }
   }
 
   /** A user's roles. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param activity what it is doing now, in words
  * @param problem why it failed, once it is finished
+ * @param mergeId the merge that it reverts or finishes
  */
 public record Operation(
     String id,
@@ -16,7 +17,8 @@ public record Operation(
     long done,
     long total,
     Unit unit,
-    @Nullable Problem problem) {
+    @Nullable Problem problem,
+    @Nullable Long mergeId) {
   /** What progress counts. */
   public enum Unit {
     BYTES,

@@ -2,6 +2,7 @@ package io.anabranch.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
@@ -70,6 +71,53 @@ class RevertWindowTest extends CatalogFixture {
     assertProblem(
         Kind.FORBIDDEN, "may revert", () -> stranger.revertMerge("b", Messages.Revert.PLAIN));
     assertProblem(Kind.FORBIDDEN, "may finish", () -> stranger.finishMerge("b"));
+  }
+
+  @Test
+  void anEmptyMergeDoesNotHideTheOneBeforeIt() {
+    merge("b", "ALTER TABLE t DROP v", null);
+    admin.requestMerge("b");
+    admin.approveMerge("b", null);
+    assertThat(catalog.merge("b", false).changes()).isEmpty();
+
+    revert("b");
+    assertThat(admin.schema("production").sql()).contains("v text");
+  }
+
+  @Test
+  void onlyItsIdReachesAnEarlierMerge() {
+    merge("b", "ALTER TABLE t DROP v", null);
+    long first = admin.mergeStatus("b").id();
+    catalog.ddl("b", "CREATE TABLE u (id int PRIMARY KEY)");
+    admin.requestMerge("b");
+    admin.approveMerge("b", null);
+    catalog.merge("b", true);
+    assertProblem(Kind.REFUSED, "has not ended", () -> revert("b"));
+    catalog.merge("b", false);
+
+    revert("b");
+    revert("b");
+    admin.await(admin.finishMerge("b"), _ -> {});
+    assertThat(admin.schema("production").sql()).doesNotContain("v text", "TABLE u");
+    assertThat(admin.merges().merges())
+        .filteredOn(merge -> merge.revertibleUntil() != null)
+        .extracting(MergeHistory.Entry::id)
+        .containsExactly(first);
+
+    var byId = new Messages.Revert(null, false, first);
+    assertProblem(Kind.NOT_FOUND, "has no merge", () -> admin.revertMerge("other", byId));
+    assertThat(admin.await(admin.revertMerge("b", byId), _ -> {}).mergeId()).isEqualTo(first);
+    assertThat(admin.schema("production").sql()).contains("v text");
+  }
+
+  @Test
+  void directDdlWarnsOfTheChanceThatItEnds() {
+    merge("b", "ALTER TABLE t DROP v", null);
+    catalog.production.rowsPerTable = 0;
+    var ddl = catalog.request("production", "admin", "ALTER TABLE t ADD a int");
+
+    assertThat(catalog.finish(catalog.productionGateway, ddl).notices())
+        .anyMatch(notice -> notice.message().contains("ends the chance to revert the merge of b"));
   }
 
   private void approve(String branch, String ddl) {

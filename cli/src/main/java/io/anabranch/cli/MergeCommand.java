@@ -11,6 +11,8 @@ import io.anabranch.api.Problem;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,7 +49,8 @@ final class MergeCommand extends Subcommand {
       @Option(
               names = "--revision",
               paramLabel = "N",
-              description = "Only if this is the revision, from 'diff --json', that was requested.")
+              description =
+                  "Approve the diff that showed this revision, and nothing that came after it.")
           @Nullable Long revision) {
     return report(tool.client().approveMerge(branch, revision));
   }
@@ -120,31 +123,55 @@ final class MergeCommand extends Subcommand {
               names = "--discard-new-data",
               description =
                   "Even if clients have written to a column or table that the merge added.")
-          boolean discardNewData) {
+          boolean discardNewData,
+      @Option(
+              names = "--id",
+              paramLabel = "N",
+              description = "This merge from 'merge history', and not the branch's last.")
+          @Nullable Long id) {
     ApiClient client = tool.client();
-    follow(client, client.revertMerge(branch, new Messages.Revert(fills, discardNewData)));
-    printOutcome(client, branch, "The merge of " + branch + " is reverted.");
+    conclude(
+        client,
+        client.revertMerge(branch, new Messages.Revert(fills, discardNewData, id)),
+        "The merge of " + branch + " is reverted.");
   }
 
   @Command(
       name = "finish",
       description = "Give up the chance to revert a merge, and free its disk.")
-  void finish(@Parameters(paramLabel = "NAME") String branch) {
+  void finish(
+      @Parameters(paramLabel = "NAME") String branch,
+      @Option(
+              names = "--id",
+              paramLabel = "N",
+              description = "This merge from 'merge history', and not the branch's last.")
+          @Nullable Long id) {
     ApiClient client = tool.client();
-    follow(client, client.finishMerge(branch));
-    printOutcome(client, branch, "Nothing is kept for a revert of " + branch + " any more.");
+    conclude(
+        client,
+        client.finishMerge(branch, new Messages.Target(id)),
+        "Nothing is kept for a revert of that merge of " + branch + " any more.");
   }
 
-  /** A merge outlives its branch, and is then only in the history. */
-  private void printOutcome(ApiClient client, String branch, String words) {
+  /** Follows a revert or a finish. A merge outlives its branch, and is then only in the history. */
+  private void conclude(ApiClient client, Operation operation, String outcome) {
+    follow(client, operation);
+    String branch = operation.branch();
+    List<MergeHistory.Entry> merges =
+        client.merges().merges().stream().filter(merge -> merge.branch().equals(branch)).toList();
     MergeHistory.Entry entry =
-        client.merges().merges().stream()
-            .filter(merge -> merge.branch().equals(branch))
-            .filter(merge ->
-                merge.state() == MergeStatus.State.MERGED
-                    || merge.state() == MergeStatus.State.REVERTED)
+        merges.stream()
+            .filter(merge -> Objects.equals(operation.mergeId(), merge.id()))
             .findFirst()
             .orElseThrow();
+    String words =
+        outcome
+            + merges.stream()
+                .filter(merge -> merge.revertibleUntil() != null)
+                .map(merge ->
+                    "\nIts merge %d can still be reverted or finished, with --id %d."
+                        .formatted(merge.id(), merge.id()))
+                .collect(Collectors.joining());
     try {
       MergeStatus merge = client.mergeStatus(branch);
       if (merge.id() == entry.id()) {
@@ -177,7 +204,7 @@ final class MergeCommand extends Subcommand {
         tool.client().merges(),
         history ->
             Words.table(
-                "ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,CHANGES",
+                "ID,BRANCH,STATE,REQUESTED BY,APPROVED BY,APPLIED BY,ENDED,REVERTIBLE UNTIL,CHANGES",
                 history.merges(),
                 merge ->
                     Arrays.asList(
@@ -188,6 +215,7 @@ final class MergeCommand extends Subcommand {
                         merge.approvedBy(),
                         merge.appliedBy(),
                         merge.endedAt(),
+                        merge.revertibleUntil(),
                         merge.changes().stream().map(Diff.Change::object).distinct().toList())));
   }
 

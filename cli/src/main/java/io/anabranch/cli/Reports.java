@@ -94,6 +94,7 @@ final class Reports {
   static String diff(Diff diff) {
     return (diff.changes().isEmpty() && diff.conflicts().isEmpty() ? "-- No changes.\n" : "")
         + changes(diff.changes(), diff.warnings())
+        + (diff.changes().isEmpty() ? "" : "-- Revision " + diff.revision() + "\n")
         + conflicts(diff.conflicts());
   }
 
@@ -150,7 +151,7 @@ final class Reports {
     boolean underReview =
         merge.state() == MergeStatus.State.REQUESTED || merge.state() == MergeStatus.State.APPROVED;
     return underReview
-        ? changes(List.of(), merge.warnings()) + rows(merge) + standing(merge)
+        ? changes(merge.changes(), merge.warnings()) + rows(merge) + standing(merge)
         : standing(merge);
   }
 
@@ -224,7 +225,12 @@ final class Reports {
               REFUSED ->
               "";
         };
-    return text + (next.isEmpty() ? "" : "\nNext: anabranch merge " + next + " " + merge.branch());
+    String options =
+        merge.state() == MergeStatus.State.REQUESTED ? " --revision " + merge.revision() : "";
+    return text
+        + (next.isEmpty()
+            ? ""
+            : "\nNext: anabranch merge " + next + " " + merge.branch() + options);
   }
 
   private static String changes(List<Diff.Change> changes, List<String> warnings) {

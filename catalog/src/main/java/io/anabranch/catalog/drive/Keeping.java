@@ -15,12 +15,14 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What production's switches do about the values that are kept for reverts. The catalog's schemas
@@ -86,14 +88,42 @@ final class Keeping {
     }
   }
 
-  /** Says which merges can no longer be reverted once a change has swapped. */
-  static List<String> warnings(CatalogState state, SchemaChange change) {
+  /** Says which merges can no longer be reverted once a branch's change has swapped. */
+  static List<String> warnings(CatalogState state, Branch branch, SchemaChange change) {
+    return Stream.concat(
+            warnings(state, "This merge", change),
+            aboutToKeepValues(state, branch, change)
+                .map(other ->
+                    "If the merge of %s, which is open and destroys values, swaps first, this merge ends the chance to revert it."
+                        .formatted(other.branchName())))
+        .toList();
+  }
+
+  /** Says which merges that have swapped can no longer be reverted after a change. */
+  static Stream<String> warnings(CatalogState state, String subject, SchemaChange change) {
     return overlapping(state, change).stream()
         .filter(RevertWindow::isOpen)
         .map(window ->
-            "This merge ends the chance to revert the merge of %s, which changed the same table."
-                .formatted(state.merge(window.mergeId()).branchName()))
-        .toList();
+            "%s ends the chance to revert the merge of %s, which changed the same table."
+                .formatted(subject, state.merge(window.mergeId()).branchName()));
+  }
+
+  /** Returns the merges whose kept values a change would destroy. */
+  static Stream<Merge> losingValues(CatalogState state, SchemaChange change) {
+    return overlapping(state, change).stream()
+        .filter(window -> window.isOpen() && window.kept().keepsValues())
+        .map(window -> state.merge(window.mergeId()));
+  }
+
+  /** Returns the other branches' open merges that would be among those, if they swapped first. */
+  static Stream<Merge> aboutToKeepValues(CatalogState state, Branch branch, SchemaChange change) {
+    Set<TableId> tables = tablesOf(change);
+    return state.merges().values().stream()
+        .filter(other -> other.isOpen() && !other.branch().equals(branch.id()))
+        .filter(other -> {
+          SchemaChange edits = state.branch(other.branch()).definition().edits();
+          return !Collections.disjoint(tables, tablesOf(edits)) && KeptMerge.destroysValues(edits);
+        });
   }
 
   /**

@@ -70,12 +70,15 @@ final class MergeDriver implements SwitchDriver.Owner {
       leader.checkCancelled(task);
       CatalogState now = draft.state();
       long version = now.production().current().version();
-      MergeResult diff =
-          version == state.production().current().version() ? plan.diff() : now.diff(branch(now));
+      boolean unchanged =
+          version == state.production().current().version()
+              && branch(now).definition().equals(branch(state).definition());
+      MergeResult diff = unchanged ? plan.diff() : now.diff(branch(now));
       if (!mayPlan(now, change) || !gives(diff, change)) {
         return;
       }
       Merge merge = merge();
+      Approvals.requireCovered(now, merge, diff);
       draft.put(merge.with(plan.proposal()).moved(State.BUILDING, merge.standing().postponeSwap()));
       if (change.isEmpty()) {
         complete(draft, diff, SwitchReport.NONE);
@@ -96,7 +99,19 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   private boolean mayPlan(CatalogState state, SchemaChange change) {
-    return !wantsPause(state) && new ProductionQueue(state).mayPlan(task, change);
+    return !wantsPause(state)
+        && !isBeingRebased(state)
+        && new ProductionQueue(state).mayPlan(task, change);
+  }
+
+  /**
+   * The merge calls off a rebase that nobody asked for, unless that has begun. It then waits, since
+   * the change that it will hand to the branch must start from the rebased schema.
+   */
+  private boolean isBeingRebased(CatalogState state) {
+    return state.queue(state.merge(mergeId).branch()).stream()
+        .anyMatch(
+            other -> other.command() instanceof Task.Follow && state.findSwitch(other).isPresent());
   }
 
   private static boolean gives(MergeResult diff, SchemaChange change) {

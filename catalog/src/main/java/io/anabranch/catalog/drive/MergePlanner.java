@@ -81,10 +81,7 @@ public final class MergePlanner {
         diff,
         new Merge.Proposal(
             changesOf(diff),
-            Stream.concat(
-                    diff.warnings().stream(),
-                    Keeping.warnings(state, diff.forProduction()).stream())
-                .toList(),
+            Approvals.warnings(state, branch, diff),
             estimate(sizes, costs, fixed + forecast * correction(state)),
             Rewrites.of(diff.forProduction()),
             new Merge.Timing(forecast, null)));

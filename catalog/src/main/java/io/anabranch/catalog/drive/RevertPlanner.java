@@ -39,7 +39,11 @@ final class RevertPlanner {
     String branch = state.merge(revert.mergeId()).branchName();
     RevertWindow window = state.windows().get(revert.mergeId());
     if (window == null || !window.isOpen()) {
-      throw new Stopped(tooLate(branch));
+      throw new Stopped(
+          state.merge(revert.mergeId()).proposal().changes().isEmpty()
+              ? Failure.refused(
+                  "the merge of " + branch + " changed nothing, so there is nothing to revert")
+              : tooLate(branch));
     }
     KeptMerge kept = window.kept();
     SchemaChange change;

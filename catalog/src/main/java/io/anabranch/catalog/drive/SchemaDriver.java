@@ -193,7 +193,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
           SwitchPlan plan =
               SwitchPlan.direct(
                   edited.fromVersion(), Keeping.stored(draft.state(), change), mustBeEmpty);
-          draft.put(task, new Switch(id, database, queue.beside(id, plan), edited.notices()));
+          List<SqlNotice> notices = new ArrayList<>(edited.notices());
+          Keeping.warnings(draft.state(), "This change", change)
+              .forEach(warning -> notices.add(new SqlNotice(SqlState.WARNING, warning)));
+          draft.put(task, new Switch(id, database, queue.beside(id, plan), notices));
           return true;
         });
     if (!planned) {

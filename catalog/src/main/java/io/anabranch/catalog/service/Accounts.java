@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import com.google.common.primitives.Longs;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.AuditLog;
 import io.anabranch.api.Messages;
@@ -10,15 +11,16 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
-import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Manages users and their tokens, and shows the audit log. */
@@ -47,26 +49,23 @@ final class Accounts {
     return new AuditLog(List.copyOf(term.state().audit().sequencedValues().reversed()));
   }
 
-  /** A repeated request gets a new token, since the first answer was lost. */
   Users.Token add(Caller caller, String name, Messages.Roles request) {
     Guards.requireName("user name", name);
-    Token token = Token.generate();
-    User user = token.toUser(name, roles(request));
-    change(
+    Set<Role> roles = roles(request);
+    return issueToken(
         caller,
         "user.add",
         name,
-        describe(user.roles()),
+        describe(roles),
         draft -> {
-          if (draft.state().users().containsKey(name) && !isRepeat(draft, caller, name)) {
+          if (draft.state().users().containsKey(name)) {
             throw new ApiException(Kind.ALREADY_EXISTS, "user " + name + " already exists");
           }
           if (draft.state().users().size() >= MAX_USERS) {
             throw Guards.refused("there are already " + MAX_USERS + " users");
           }
-          draft.add(new Edit.PutUser(user));
+          return roles;
         });
-    return new Users.Token(name, token.text());
   }
 
   Users.User setRoles(Caller caller, String name, Messages.Roles request) {
@@ -85,14 +84,7 @@ final class Accounts {
       throw new ApiException(
           Kind.FORBIDDEN, "only an administrator may replace another user's token");
     }
-    Token token = Token.generate();
-    change(
-        caller,
-        "user.token",
-        name,
-        "",
-        draft -> draft.add(new Edit.PutUser(token.toUser(name, existing(draft, name).roles()))));
-    return new Users.Token(name, token.text());
+    return issueToken(caller, "user.token", name, "", draft -> existing(draft, name).roles());
   }
 
   Messages.Empty remove(Caller caller, String name) {
@@ -101,31 +93,75 @@ final class Accounts {
         "user.remove",
         name,
         "",
-        draft -> {
-          if (!isRepeat(draft, caller, name)) {
-            draft.add(new Edit.RemoveUser(existing(draft, name).name()));
-          }
-        });
+        draft -> draft.add(new Edit.RemoveUser(existing(draft, name).name())));
     return Messages.Empty.EMPTY;
   }
 
-  /** Tells the shards before it answers, so that a new password works at once where they are up. */
   private void change(
       Caller caller, String action, String name, String detail, Consumer<Draft> edit) {
+    requireChangeable(name);
+    caller.once(
+        term,
+        draft -> {
+          edit.accept(draft);
+          draft.audit(caller.name(), action, name, detail);
+          return 0;
+        });
+    publish();
+  }
+
+  /**
+   * Gives a user a new token. Tokens are not stored, so a repeat gets another, but only in place of
+   * the one whose answer was lost.
+   *
+   * @param check refuses a first request, or returns the user's roles
+   */
+  private Users.Token issueToken(
+      Caller caller, String action, String name, String detail, Function<Draft, Set<Role>> check) {
+    requireChangeable(name);
+    Token token = Token.generate();
+    term.update(draft -> {
+      OptionalLong lost = caller.earlier(draft.state());
+      User user =
+          token.toUser(
+              name,
+              lost.isEmpty() ? check.apply(draft) : holder(draft, name, lost.getAsLong()).roles());
+      draft.add(new Edit.PutUser(user));
+      draft.audit(
+          caller.name(),
+          lost.isEmpty() ? action : "user.token",
+          name,
+          lost.isEmpty() ? detail : "");
+      caller.acknowledge(draft, fingerprint(user));
+    });
+    publish();
+    return new Users.Token(name, token.text());
+  }
+
+  private static User holder(Draft draft, String name, long tokenFingerprint) {
+    User user = draft.state().users().get(name);
+    if (user == null || fingerprint(user) != tokenFingerprint) {
+      throw Guards.refused(
+          "this request has run before, and user "
+              + name
+              + " has been removed or given another token since");
+    }
+    return user;
+  }
+
+  private static long fingerprint(User user) {
+    return Longs.fromByteArray(user.tokenHash().array());
+  }
+
+  private static void requireChangeable(String name) {
     if (name.equals(ADMIN)) {
       throw Guards.refused("user " + ADMIN + " is fixed by the cluster's credentials");
     }
-    term.update(draft -> {
-      edit.accept(draft);
-      draft.end(new Task.Result(caller.taskId(), name, 0, List.of(), null));
-      draft.audit(caller.name(), action, name, detail);
-    });
-    UserPublisher.forBothClusters(leader).forEach(publisher -> publisher.publish(term.state()));
   }
 
-  private static boolean isRepeat(Draft draft, Caller caller, String name) {
-    Task.Result earlier = draft.state().results().get(caller.taskId());
-    return earlier != null && earlier.databaseName().equals(name);
+  /** Tells the shards before the answer, so that a new password works at once where they are up. */
+  private void publish() {
+    UserPublisher.forBothClusters(leader).forEach(publisher -> publisher.publish(term.state()));
   }
 
   private static User existing(Draft draft, String name) {

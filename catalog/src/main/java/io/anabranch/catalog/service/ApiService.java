@@ -109,52 +109,32 @@ public final class ApiService {
     routes.add(
         Endpoint.MERGE_REQUEST,
         DEVELOPERS,
-        (caller, name, request) -> {
-          commands.request(caller, name, request);
-          return reports.status(name);
-        });
+        (caller, name, request) -> reports.status(commands.request(caller, name, request)));
     routes.add(
         Endpoint.MERGE_APPROVE,
         APPROVERS,
-        (caller, name, request) -> {
-          commands.approve(caller, name, request.revision());
-          return reports.review(name);
-        });
+        (caller, name, request) ->
+            reports.review(commands.approve(caller, name, request.revision())));
     routes.add(
         Endpoint.MERGE_APPLY,
         REVIEWERS,
-        (caller, name, request) -> {
-          commands.apply(caller, name, request);
-          return reports.status(name);
-        });
+        (caller, name, request) -> reports.status(commands.apply(caller, name, request)));
     routes.add(
         Endpoint.MERGE_SWAP,
         REVIEWERS,
-        (caller, name, _) -> {
-          commands.swap(caller, name);
-          return reports.status(name);
-        });
+        (caller, name, target) -> reports.status(commands.swap(caller, name, target.id())));
     routes.add(
         Endpoint.MERGE_PAUSE,
         REVIEWERS,
-        (caller, name, _) -> {
-          commands.pause(caller, name);
-          return reports.status(name);
-        });
+        (caller, name, target) -> reports.status(commands.pause(caller, name, target.id())));
     routes.add(
         Endpoint.MERGE_RESUME,
         REVIEWERS,
-        (caller, name, _) -> {
-          commands.resume(caller, name);
-          return reports.status(name);
-        });
+        (caller, name, target) -> reports.status(commands.resume(caller, name, target.id())));
     routes.add(
         Endpoint.MERGE_CANCEL,
         REVIEWERS,
-        (caller, name, _) -> {
-          commands.cancel(caller, name);
-          return reports.status(name);
-        });
+        (caller, name, target) -> reports.status(commands.cancel(caller, name, target.id())));
   }
 
   private static void addReverts(
@@ -166,7 +146,7 @@ public final class ApiService {
     routes.add(
         Endpoint.MERGE_FINISH,
         REVIEWERS,
-        (caller, name, _) -> operations.follow(commands.finish(caller, name)));
+        (caller, name, target) -> operations.follow(commands.finish(caller, name, target.id())));
   }
 
   private static void addAccounts(Routes routes, Accounts accounts) {
@@ -220,6 +200,6 @@ public final class ApiService {
     Guards.requireName("request id", call.requestId());
     // A key that is used again for another command must not pass for a repeat of the first.
     String target = Hashing.crc32c().hashUnencodedChars(call.method() + call.path()).toString();
-    return new Caller(user, token, call.requestId() + "." + target);
+    return new Caller(user, token, call.requestId() + "." + target, 0);
   }
 }

@@ -14,6 +14,7 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Receipt;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
@@ -159,16 +160,19 @@ final class BranchCommands {
   }
 
   private Operation submit(Caller caller, String action, String name, Consumer<Draft> start) {
-    term.update(draft -> {
-      if (!draft.state().knowsTask(caller.taskId())) {
-        start.accept(draft);
-        draft.audit(caller.name(), action, name, "");
-      }
-    });
+    caller.once(
+        term,
+        draft -> {
+          start.accept(draft);
+          draft.audit(caller.name(), action, name, "");
+          return 0;
+        });
     return view(term.state(), caller.taskId());
   }
 
   private Operation view(CatalogState state, String id) {
+    Receipt receipt = state.receipts().get(id);
+    Long mergeId = receipt == null || receipt.subject() == 0 ? null : receipt.subject();
     Task task = state.tasks().get(id);
     if (task != null) {
       ProgressBoard.Activity activity = leader.board().of(id);
@@ -180,7 +184,8 @@ final class BranchCommands {
           activity.done(),
           activity.total(),
           activity.unit(),
-          null);
+          null,
+          mergeId);
     }
     Task.Result result = state.results().get(id);
     if (result == null) {
@@ -194,7 +199,8 @@ final class BranchCommands {
         0,
         0,
         Operation.Unit.ROWS,
-        result.failure() == null ? null : problem(result.databaseName(), result.failure()));
+        result.failure() == null ? null : problem(result.databaseName(), result.failure()),
+        mergeId);
   }
 
   /** Only a drop cancels an operation. */

@@ -1,9 +1,21 @@
 package io.anabranch.catalog.service;
 
+import com.google.common.hash.Hashing;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Json;
+import io.anabranch.api.Problem;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Receipt;
+import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 
-/** The authenticated user behind a request. */
-record Caller(User user, Token token, String requestId) {
+/** The authenticated user behind a request, and what tells that request from any other. */
+record Caller(User user, Token token, String requestId, long bodyHash) {
   String name() {
     return user.name();
   }
@@ -11,5 +23,43 @@ record Caller(User user, Token token, String requestId) {
   /** Names what this request starts, apart from any other user's requests. */
   String taskId() {
     return user.name() + "." + requestId;
+  }
+
+  Caller withBody(Object request) {
+    long hash = Hashing.sha256().hashUnencodedChars(Json.write(request)).asLong();
+    return new Caller(user, token, requestId, hash);
+  }
+
+  /**
+   * Runs a command, unless this request has run before. Every route that changes the catalog does
+   * so through here.
+   *
+   * @param command returns the {@linkplain Receipt#subject subject} of the request
+   * @return the subject that the command gave, now or the first time
+   */
+  long once(Term term, ToLongFunction<Draft> command) {
+    return term.decide(draft ->
+        earlier(draft.state()).orElseGet(() -> acknowledge(draft, command.applyAsLong(draft))));
+  }
+
+  /** Returns the subject of this request, if it has had its effect. */
+  OptionalLong earlier(CatalogState state) {
+    Receipt receipt = state.receipts().get(taskId());
+    if (receipt == null) {
+      // A task may outlast its receipt.
+      return state.knowsTask(taskId()) ? OptionalLong.of(0) : OptionalLong.empty();
+    }
+    if (receipt.bodyHash() != bodyHash) {
+      throw new ApiException(
+          Problem.Kind.BAD_REQUEST,
+          "this " + Endpoint.REQUEST_ID + " was used with another body; send a new key");
+    }
+    return OptionalLong.of(receipt.subject());
+  }
+
+  /** Writes the request's receipt, and returns its subject. */
+  long acknowledge(Draft draft, long subject) {
+    draft.add(new Edit.PutReceipt(new Receipt(taskId(), bodyHash, subject)));
+    return subject;
   }
 }

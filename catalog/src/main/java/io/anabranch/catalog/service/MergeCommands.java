@@ -6,6 +6,7 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Waiver;
+import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.Stopped;
@@ -16,26 +17,31 @@ import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Review;
+import io.anabranch.catalog.state.Scope;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.merge.MergeResult;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Opens, approves, applies, pauses and cancels merges. Repeating any of these has no second effect.
+ * Each returns the id of its merge.
  */
 final class MergeCommands {
-  private static final Duration FOLLOW_PATIENCE = Duration.ofSeconds(4);
-  private static final int TRIES_BESIDE_REBASES = 3;
+
   private static final Duration PAUSE_PATIENCE = Duration.ofSeconds(3);
 
   private final Leader leader;
@@ -48,12 +54,21 @@ final class MergeCommands {
     this.reviewer = new Reviewer(leader);
   }
 
-  void request(Caller caller, String name, Messages.RequestMerge request) {
+  long request(Caller caller, String name, Messages.RequestMerge request) {
+    long id = caller.earlier(term.state()).orElseGet(() -> requestAnew(caller, name, request));
+    Merge merge = term.state().merges().get(id);
+    if (merge != null && merge.state() == State.REFUSED) {
+      throw new Stopped(Objects.requireNonNull(merge.standing().failure()));
+    }
+    return id;
+  }
+
+  private long requestAnew(Caller caller, String name, Messages.RequestMerge request) {
     CatalogState state = awaitAdoption(name);
     Branch branch = Guards.startedBranch(state, name);
     Optional<Merge> open = state.latestMerge(branch.id()).filter(Merge::isOpen);
     if (open.filter(merge -> merge.isUnderWay() || !isSteward(caller, branch, merge)).isPresent()) {
-      return;
+      return caller.once(term, _ -> open.orElseThrow().id());
     }
     Set<Waiver> waived = EnumSet.noneOf(Waiver.class);
     open.ifPresent(merge -> waived.addAll(merge.review().waived()));
@@ -70,11 +85,23 @@ final class MergeCommands {
     try {
       MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
       Review review = reviewer.review(state, branch, plan.diff(), waived);
-      open(caller, branch, merge -> merge.with(plan.proposal()).with(review));
+      return open(caller, branch, merge -> reviewed(state, merge, plan, review));
     } catch (Stopped refusal) {
-      open(caller, branch, merge -> merge.stopped(refusal.failure(), term.now()));
-      throw refusal;
+      return open(caller, branch, merge -> merge.stopped(refusal.failure(), term.now()));
     }
+  }
+
+  /** A request that is made again keeps an approval only if it asks for nothing more. */
+  private static Merge reviewed(
+      CatalogState state, Merge merge, MergePlanner.Plan plan, Review review) {
+    Merge next = merge.with(plan.proposal()).with(review);
+    boolean staysApproved =
+        merge.state() == State.APPROVED
+            && merge.review().waived().containsAll(review.waived())
+            && Approvals.uncovered(state, merge, plan.diff()).isEmpty();
+    return staysApproved
+        ? next
+        : next.unapproved().with(Approvals.scope(state, state.branch(merge.branch()), plan.diff()));
   }
 
   /** Until a merged branch has taken production's schema, its edits look unmerged. */
@@ -96,60 +123,102 @@ final class MergeCommands {
     return state;
   }
 
-  /** Opens a merge. One that is open already is of the same revision, and keeps its approval. */
-  private void open(Caller caller, Branch planned, UnaryOperator<Merge> outcome) {
-    term.update(draft -> {
-      Branch branch = Guards.branch(draft.state(), planned.name());
-      if (!branch.id().equals(planned.id()) || !branch.definition().equals(planned.definition())) {
-        throw new ApiException(
-            Kind.UNAVAILABLE, "branch " + branch.name() + " changed during the request");
-      }
-      Merge merge =
-          draft
-              .state()
-              .latestMerge(branch.id())
-              .filter(Merge::isOpen)
-              .orElseGet(() -> {
-                draft.audit(
-                    caller.name(),
-                    "merge.request",
-                    branch.name(),
-                    "revision " + branch.definition().revision());
-                return new Merge(
-                    draft.nextNumber(),
-                    branch.id(),
-                    branch.name(),
-                    branch.definition().revision(),
-                    Merge.Proposal.NONE,
-                    new Merge.Signatures(new Act(caller.name(), draft.now()), null, null),
-                    Merge.Standing.REQUESTED,
-                    null);
-              });
-      if (!merge.isUnderWay()) {
-        draft.put(outcome.apply(merge));
-      }
-    });
+  /** Opens a merge, or renews the one that is open. */
+  private long open(Caller caller, Branch planned, UnaryOperator<Merge> outcome) {
+    return caller.once(
+        term,
+        draft -> {
+          Branch branch = Guards.branch(draft.state(), planned.name());
+          if (!branch.id().equals(planned.id())
+              || !branch.definition().equals(planned.definition())) {
+            throw new ApiException(
+                Kind.UNAVAILABLE, "branch " + branch.name() + " changed during the request");
+          }
+          Optional<Merge> open = draft.state().latestMerge(branch.id()).filter(Merge::isOpen);
+          if (open.filter(Merge::isUnderWay).isPresent()) {
+            return open.orElseThrow().id();
+          }
+          Merge merge =
+              outcome.apply(
+                  open.orElseGet(() ->
+                      new Merge(
+                          draft.nextNumber(),
+                          branch.id(),
+                          branch.name(),
+                          branch.definition().revision(),
+                          Merge.Proposal.NONE,
+                          new Merge.Signatures(new Act(caller.name(), draft.now()), null, null),
+                          Merge.Standing.REQUESTED,
+                          null,
+                          null)));
+          draft.put(merge);
+          if (open.filter(
+                  old -> old.state() == merge.state() && describe(old).equals(describe(merge)))
+              .isEmpty()) {
+            draft.audit(caller.name(), "merge.request", branch.name(), describe(merge));
+          }
+          return merge.id();
+        });
   }
 
-  void approve(Caller caller, String name, @Nullable Long revision) {
-    term.update(draft -> {
-      Branch branch = Guards.branch(draft.state(), name);
-      Merge merge = openMerge(draft.state(), branch);
-      if (revision != null && revision != merge.revision()) {
-        throw Guards.refused(
-            "branch " + name + " has been edited since the diff that you saw; review it again");
-      }
-      if (authors(branch, merge).contains(caller.name())
-          && !caller.user().may(Role.ADMINISTRATOR)) {
-        throw new ApiException(
-            Kind.FORBIDDEN,
-            "you cannot approve this merge, since you created, edited or requested it");
-      }
-      if (merge.state() == State.REQUESTED) {
-        draft.put(merge.approved(new Act(caller.name(), draft.now())));
-        draft.audit(caller.name(), "merge.approve", name, "revision " + merge.revision());
-      }
-    });
+  /** Says, for the audit log, what is asked for or approved. */
+  private static String describe(Merge merge) {
+    return "revision "
+        + Approvals.revision(merge)
+        + merge.review().waived().stream()
+            .sorted()
+            .map(waiver -> ", " + waiver.name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining());
+  }
+
+  long approve(Caller caller, String name, @Nullable Long revision) {
+    return caller.once(
+        term,
+        draft -> {
+          Branch branch = Guards.branch(draft.state(), name);
+          Merge merge = openMerge(draft.state(), branch);
+          Merge seen = asSeen(draft.state(), merge, revision);
+          if (authors(branch, merge).contains(caller.name())
+              && !caller.user().may(Role.ADMINISTRATOR)) {
+            throw new ApiException(
+                Kind.FORBIDDEN,
+                "you cannot approve this merge, since you created, edited or requested it");
+          }
+          if (merge.state() == State.REQUESTED || !Objects.equals(seen.scope(), merge.scope())) {
+            draft.put(seen.approved(new Act(caller.name(), draft.now())));
+            draft.audit(caller.name(), "merge.approve", name, describe(seen));
+          }
+          return merge.id();
+        });
+  }
+
+  /**
+   * Returns a merge with the scope that its approver saw: that of the revision, or else that of the
+   * request. It throws if the merge would do more.
+   */
+  private static Merge asSeen(CatalogState state, Merge merge, @Nullable Long revision) {
+    Branch branch = state.branch(merge.branch());
+    MergeResult diff = state.diff(branch);
+    if (revision == null || revision == Approvals.revision(merge)) {
+      Approvals.requireCovered(state, merge, diff);
+      return merge;
+    }
+    Scope scope = Approvals.scope(state, branch, diff);
+    if (!diff.isClean() || revision != Approvals.revision(branch, scope)) {
+      throw Guards.refused(
+          "branch "
+              + branch.name()
+              + " or production has changed since the diff that you saw; review it again");
+    }
+    return merge.isUnderWay()
+        ? merge
+        : merge
+            .with(scope)
+            .with(
+                merge
+                    .proposal()
+                    .showing(
+                        MergePlanner.changesOf(diff), Approvals.warnings(state, branch, diff)));
   }
 
   /** Returns who created, edited or requested a merge. */
@@ -172,31 +241,26 @@ final class MergeCommands {
     }
   }
 
-  private static boolean isFollowing(CatalogState state, Branch branch) {
-    return state.queue(branch.id()).stream()
-        .anyMatch(
-            task -> task.command() instanceof Task.Follow && state.findSwitch(task).isPresent());
+  long apply(Caller caller, String name, Messages.Apply request) {
+    return caller
+        .earlier(term.state())
+        .orElseGet(() -> {
+          refreshReview(name);
+          return caller.once(
+              term,
+              draft -> {
+                Merge merge = target(draft.state(), name, request.id());
+                if (!isMerged(draft.state(), draft.state().branch(merge.branch()))) {
+                  apply(draft, caller, draft.state().branch(merge.branch()), request);
+                }
+                return merge.id();
+              });
+        });
   }
 
-  void apply(Caller caller, String name, Messages.Apply request) {
-    // An automatic rebase can begin between the wait and the decision.
-    for (int tries = 0; tries < TRIES_BESIDE_REBASES; tries++) {
-      term.awaitUntil(state -> !isFollowing(state, Guards.branch(state, name)), FOLLOW_PATIENCE);
-      refreshReview(name);
-      if (term.decide(draft -> tryApply(draft, caller, name, request))) {
-        return;
-      }
-    }
-    throw beingChanged(name);
-  }
-
-  /** Returns false, for another try, while the branch is being rebased automatically. */
-  private boolean tryApply(Draft draft, Caller caller, String name, Messages.Apply request) {
+  private static void apply(Draft draft, Caller caller, Branch branch, Messages.Apply request) {
+    String name = branch.name();
     boolean postponeSwap = request.postponeSwap();
-    Branch branch = Guards.branch(draft.state(), name);
-    if (isMerged(draft.state(), branch)) {
-      return true;
-    }
     Merge merge = openMerge(draft.state(), branch);
     requireSteward(caller, branch, merge, "apply");
     if (merge.state() == State.REQUESTED) {
@@ -206,22 +270,21 @@ final class MergeCommands {
               + " is not approved; an approver must run: anabranch merge approve "
               + name);
     }
-    // A rebase that nobody asked for is called off by the merge, unless it has begun.
-    if (!merge.isUnderWay() && isFollowing(draft.state(), branch)) {
-      return false;
+    if (!merge.isUnderWay()) {
+      Approvals.requireCovered(draft.state(), merge, draft.state().diff(branch));
     }
     RevertCommands.keep(draft, merge, request.keepSeconds());
     if (merge.isUnderWay()) {
       // To apply a ready merge without postponing it is to swap it.
       boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;
       carryOn(draft, caller, merge, postponeSwap, swaps ? "merge.swap" : "merge.apply");
-      return true;
+      return;
     }
     if (draft.state().queue(branch.id()).stream()
         .map(Task::command)
         .anyMatch(command ->
             command instanceof Task.SwitchCommand && !(command instanceof Task.Follow))) {
-      throw beingChanged(name);
+      throw Guards.refused("the schema of branch " + name + " is being changed");
     }
     draft.put(merge.applied(new Act(caller.name(), draft.now()), postponeSwap));
     Guards.enqueue(
@@ -234,11 +297,6 @@ final class MergeCommands {
             new Task.RunMerge(merge.id()),
             false));
     draft.audit(caller.name(), "merge.apply", name, postponeSwap ? "swap postponed" : "");
-    return true;
-  }
-
-  private static RuntimeException beingChanged(String name) {
-    return Guards.refused("the schema of branch " + name + " is being changed");
   }
 
   /**
@@ -260,15 +318,21 @@ final class MergeCommands {
         });
   }
 
-  void swap(Caller caller, String name) {
-    term.update(draft -> {
-      Branch branch = Guards.branch(draft.state(), name);
-      if (isMerged(draft.state(), branch)) {
-        return;
-      }
-      Merge merge = appliedMerge(draft.state(), caller, name, "swap");
-      carryOn(draft, caller, merge, false, "merge.swap");
-    });
+  long swap(Caller caller, String name, @Nullable Long id) {
+    return caller.once(
+        term,
+        draft -> {
+          Merge merge = target(draft.state(), name, id);
+          if (!isMerged(draft.state(), draft.state().branch(merge.branch()))) {
+            carryOn(
+                draft,
+                caller,
+                appliedMerge(draft.state(), caller, name, "swap"),
+                false,
+                "merge.swap");
+          }
+          return merge.id();
+        });
   }
 
   private static void carryOn(
@@ -289,35 +353,55 @@ final class MergeCommands {
   }
 
   /** Returns once the shards have stopped, or after a moment if one does not answer. */
-  void pause(Caller caller, String name) {
-    Merge paused =
-        term.decide(draft -> {
-          Merge merge = appliedMerge(draft.state(), caller, name, "pause");
-          if (merge.state() == State.SWAPPING) {
-            throw Guards.refused("the merge of " + name + " has built its tables, and is swapping");
-          }
-          if (merge.state() != State.PAUSED) {
-            draft.put(merge.built(State.PAUSED, SwitchReport.NONE, null));
-            draft.audit(caller.name(), "merge.pause", name, "");
-          }
-          return merge;
-        });
+  long pause(Caller caller, String name, @Nullable Long id) {
+    long paused =
+        caller.once(
+            term,
+            draft -> {
+              target(draft.state(), name, id);
+              Merge merge = appliedMerge(draft.state(), caller, name, "pause");
+              if (merge.state() == State.SWAPPING) {
+                throw Guards.refused(
+                    "the merge of " + name + " has built its tables, and is swapping");
+              }
+              if (merge.state() != State.PAUSED) {
+                draft.put(merge.built(State.PAUSED, SwitchReport.NONE, null));
+                draft.audit(caller.name(), "merge.pause", name, "");
+              }
+              return merge.id();
+            });
     term.awaitUntil(
-        state ->
-            !state.switches().containsKey(paused.taskId()) || !state.merge(paused.id()).isPausing(),
+        state -> {
+          Merge merge = state.merges().get(paused);
+          return merge == null
+              || !state.switches().containsKey(merge.taskId())
+              || !merge.isPausing();
+        },
         PAUSE_PATIENCE);
+    return paused;
   }
 
-  void resume(Caller caller, String name) {
-    term.update(draft -> {
-      if (isMerged(draft.state(), Guards.branch(draft.state(), name))) {
-        return;
-      }
-      Merge merge = appliedMerge(draft.state(), caller, name, "resume");
-      if (merge.state() == State.PAUSED) {
-        carryOn(draft, caller, merge, merge.standing().postponeSwap(), "merge.resume");
-      }
-    });
+  long resume(Caller caller, String name, @Nullable Long id) {
+    return caller.once(
+        term,
+        draft -> {
+          Merge merge = target(draft.state(), name, id);
+          if (!isMerged(draft.state(), draft.state().branch(merge.branch()))
+              && appliedMerge(draft.state(), caller, name, "resume").state() == State.PAUSED) {
+            carryOn(draft, caller, merge, merge.standing().postponeSwap(), "merge.resume");
+          }
+          return merge.id();
+        });
+  }
+
+  /** Returns a branch's latest merge, or throws if the command was meant for another. */
+  private static Merge target(CatalogState state, String name, @Nullable Long id) {
+    Merge merge = latestMerge(state, Guards.branch(state, name), Kind.REFUSED);
+    if (id != null && id != merge.id()) {
+      throw Guards.refused(
+          "the latest merge of %s is not the one that you saw; look at it again".formatted(name));
+    }
+    return merge;
   }
 
   private static Merge appliedMerge(CatalogState state, Caller caller, String name, String verb) {
@@ -334,25 +418,28 @@ final class MergeCommands {
     return merge;
   }
 
-  void cancel(Caller caller, String name) {
-    term.update(draft -> {
-      Branch branch = Guards.branch(draft.state(), name);
-      Merge merge = latestMerge(draft.state(), branch, Kind.REFUSED);
-      if (merge.state() == State.MERGED) {
-        throw Guards.refused("branch " + name + " has been merged, which cannot be cancelled");
-      }
-      if (!merge.isOpen()) {
-        return;
-      }
-      requireSteward(caller, branch, merge, "cancel");
-      Task task = draft.state().tasks().get(merge.taskId());
-      draft.audit(caller.name(), "merge.cancel", name, "");
-      if (task == null) {
-        draft.put(merge.stopped(Failure.CANCELLED, draft.now()));
-      } else {
-        draft.cancel(task);
-      }
-    });
+  long cancel(Caller caller, String name, @Nullable Long id) {
+    return caller.once(
+        term,
+        draft -> {
+          Merge merge = target(draft.state(), name, id);
+          Branch branch = draft.state().branch(merge.branch());
+          if (merge.state() == State.MERGED) {
+            throw Guards.refused("branch " + name + " has been merged, which cannot be cancelled");
+          }
+          if (!merge.isOpen()) {
+            return merge.id();
+          }
+          requireSteward(caller, branch, merge, "cancel");
+          Task task = draft.state().tasks().get(merge.taskId());
+          draft.audit(caller.name(), "merge.cancel", name, "");
+          if (task == null) {
+            draft.put(merge.stopped(Failure.CANCELLED, draft.now()));
+          } else {
+            draft.cancel(task);
+          }
+          return merge.id();
+        });
   }
 
   private static boolean isMerged(CatalogState state, Branch branch) {

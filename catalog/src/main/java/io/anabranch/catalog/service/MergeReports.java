@@ -1,11 +1,13 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Problem;
+import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
@@ -71,9 +73,9 @@ final class MergeReports {
     return new Diff(
         MergePlanner.changesOf(diff),
         Refusals.conflictsOf(diff),
-        diff.warnings(),
+        Approvals.warnings(state, branch, diff),
         tables,
-        branch.definition().revision());
+        Approvals.revision(branch, Approvals.scope(state, branch, diff)));
   }
 
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {
@@ -99,24 +101,61 @@ final class MergeReports {
         sql.get(2));
   }
 
-  MergeStatus status(String name) {
-    return view(term.state(), name);
+  MergeStatus status(long mergeId) {
+    CatalogState state = term.state();
+    return view(state, recent(state, mergeId));
+  }
+
+  MergeStatus review(String name) {
+    CatalogState state = term.state();
+    return review(state, latest(state, name));
+  }
+
+  MergeStatus review(long mergeId) {
+    CatalogState state = term.state();
+    return review(state, recent(state, mergeId));
   }
 
   /** Reports on a merge, and until it is applied, on the branch's rows as they are now. */
-  MergeStatus review(String name) {
-    CatalogState state = term.state();
-    Merge merge = latest(state, name);
+  private MergeStatus review(CatalogState state, Merge merge) {
     return view(
         state,
-        isUnderReview(merge)
+        merge.isUnderReview()
             ? merge.with(
                 new Reviewer(leader).refresh(state, state.branch(merge.branch()), merge.review()))
             : merge);
   }
 
-  private static boolean isUnderReview(Merge merge) {
-    return merge.isOpen() && !merge.isUnderWay();
+  /** Finds the merge of a command, which may be a repeat from long ago. */
+  private static Merge recent(CatalogState state, long mergeId) {
+    Merge merge = state.merges().get(mergeId);
+    if (merge == null || !state.branches().containsKey(merge.branch())) {
+      throw new ApiException(
+          Problem.Kind.NOT_FOUND,
+          "this request has run before, and its branch has been dropped since");
+    }
+    return merge;
+  }
+
+  /**
+   * Returns a merge with what it would do if it were applied now. It waits for approval again while
+   * that is more than was approved.
+   */
+  private static Merge current(CatalogState state, Merge merge) {
+    if (!merge.isUnderReview()) {
+      return merge;
+    }
+    Branch branch = state.branch(merge.branch());
+    MergeResult diff = state.diff(branch);
+    if (!diff.isClean()) {
+      return merge;
+    }
+    return (Approvals.uncovered(state, merge, diff).isEmpty() ? merge : merge.unapproved())
+        .with(
+            merge
+                .proposal()
+                .showing(MergePlanner.changesOf(diff), Approvals.warnings(state, branch, diff)))
+        .with(Approvals.scope(state, branch, diff));
   }
 
   /** Reports once the merge has settled, or after a short wait. */
@@ -128,8 +167,9 @@ final class MergeReports {
   }
 
   MergeHistory history() {
+    CatalogState state = term.state();
     return new MergeHistory(
-        term.state().merges().sequencedValues().reversed().stream()
+        state.merges().sequencedValues().reversed().stream()
             .map(merge -> {
               Merge.Signatures signed = merge.signatures();
               Instant ended = merge.standing().ended();
@@ -142,7 +182,8 @@ final class MergeReports {
                   userOf(signed.applied()),
                   signed.requested().time().toString(),
                   ended == null ? null : ended.toString(),
-                  merge.proposal().changes());
+                  merge.proposal().changes(),
+                  revertibleUntil(state, merge));
             })
             .toList());
   }
@@ -151,7 +192,8 @@ final class MergeReports {
     return view(state, latest(state, name));
   }
 
-  private MergeStatus view(CatalogState state, Merge merge) {
+  private MergeStatus view(CatalogState state, Merge stored) {
+    Merge merge = current(state, stored);
     Branch branch = state.branch(merge.branch());
     Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
     ProgressBoard.Activity live = leader.board().of(merge.taskId());
@@ -185,7 +227,7 @@ final class MergeReports {
         merge.proposal().estimate(),
         waitingFor(state, merge),
         failure == null ? null : failure.toProblem(),
-        merge.revision(),
+        Approvals.revision(merge),
         merge.standing().postponeSwap(),
         branch.created().user(),
         MergeCommands.authors(branch, merge),
@@ -194,10 +236,10 @@ final class MergeReports {
             .map(MergeStatus.OwnRows::table)
             .filter(MigrationTables::isKnown)
             .toList(),
-        isUnderReview(merge)
+        merge.isUnderReview()
             ? rows.misfits().stream().map(Failure.ShardMisfit::view).toList()
             : List.of(),
-        isUnderReview(merge)
+        merge.isUnderReview()
             ? rows.misfitCount()
             : shards.stream().mapToLong(MergeStatus.Shard::misfitRows).sum(),
         leader.board().troubleOf(merge.isOpen() ? merge.taskId() : merge.adoptionId()),
@@ -206,12 +248,12 @@ final class MergeReports {
         revertibleUntil(state, merge));
   }
 
-  /** Whoever follows a paused merge goes on waiting, or a script would take it for done. */
   private static @Nullable String revertibleUntil(CatalogState state, Merge merge) {
     RevertWindow window = state.windows().get(merge.id());
     return window != null && window.isOpen() ? window.ends().toString() : null;
   }
 
+  /** Whoever follows a paused merge goes on waiting, or a script would take it for done. */
   private static boolean isSettled(CatalogState state, Merge merge) {
     Task task = state.tasks().get(merge.taskId());
     return task != null
@@ -227,7 +269,7 @@ final class MergeReports {
       warnings.add("The branch cluster did not answer, so the branch's rows were not looked at.");
     } else {
       warnings.addAll(rows.backfills());
-      if (rows.misfitCount() > 0 && isUnderReview(merge)) {
+      if (rows.misfitCount() > 0 && merge.isUnderReview()) {
         warnings.add(
             "Production holds misfits (%d). The merge will block until they are fixed or deleted."
                 .formatted(rows.misfitCount()));

@@ -68,48 +68,86 @@ final class RevertCommands {
     return submit(
         caller,
         name,
+        request.id(),
         "revert",
         detail.strip(),
-        id -> new Task.RevertMerge(id, fills, request.discardNewData()));
+        merge -> new Task.RevertMerge(merge, fills, request.discardNewData()));
   }
 
   /** Returns the id of the operation. */
-  String finish(Caller caller, String name) {
-    return submit(caller, name, "finish", "", Task.FinishMerge::new);
+  String finish(Caller caller, String name, @Nullable Long id) {
+    return submit(caller, name, id, "finish", "", Task.FinishMerge::new);
   }
 
   private String submit(
-      Caller caller, String name, String verb, String detail, LongFunction<Task.Command> command) {
-    term.update(draft -> {
-      CatalogState state = draft.state();
-      if (state.knowsTask(caller.taskId())) {
-        return;
-      }
-      Merge merge = lastSwapped(state, name);
-      requireSteward(caller, state, merge, verb);
-      Guards.enqueue(
-          draft,
-          new Task(
-              caller.taskId(),
-              DatabaseId.PRODUCTION,
-              name,
-              caller.name(),
-              command.apply(merge.id()),
-              false));
-      draft.audit(caller.name(), "merge." + verb, name, detail);
-    });
+      Caller caller,
+      String name,
+      @Nullable Long id,
+      String verb,
+      String detail,
+      LongFunction<Task.Command> command) {
+    caller.once(
+        term,
+        draft -> {
+          CatalogState state = draft.state();
+          Merge merge = id == null ? lastSwapped(state, name) : named(state, name, id);
+          requireSteward(caller, state, merge, verb);
+          Guards.enqueue(
+              draft,
+              new Task(
+                  caller.taskId(),
+                  DatabaseId.PRODUCTION,
+                  name,
+                  caller.name(),
+                  command.apply(merge.id()),
+                  false));
+          draft.audit(caller.name(), "merge." + verb, name, detail);
+          return merge.id();
+        });
     return caller.taskId();
   }
 
+  /**
+   * Returns the newest merge that changed production, whether or not it can still be reverted. So a
+   * command that is repeated never goes on to the merge before it.
+   */
   private static Merge lastSwapped(CatalogState state, String name) {
-    return state.merges().sequencedValues().reversed().stream()
-        .filter(merge -> merge.branchName().equals(name))
-        .filter(merge -> merge.state() == State.MERGED || merge.state() == State.REVERTED)
+    List<Merge> newestFirst =
+        state.merges().sequencedValues().reversed().stream()
+            .filter(merge -> merge.branchName().equals(name))
+            .toList();
+    if (!newestFirst.isEmpty() && newestFirst.getFirst().isUnderWay()) {
+      throw Guards.refused(
+          "the latest merge of %s has not ended; wait for it or cancel it, or name an earlier one with --id"
+              .formatted(name));
+    }
+    List<Merge> swapped = newestFirst.stream().filter(RevertCommands::hasSwapped).toList();
+    if (swapped.isEmpty()) {
+      throw state.findBranch(name).isEmpty()
+          ? Guards.noSuchBranch(name)
+          : Guards.refused("branch " + name + " has not been merged");
+    }
+    return swapped.stream()
+        .filter(merge -> !merge.proposal().changes().isEmpty())
         .findFirst()
-        .orElseThrow(() ->
-            state.findBranch(name).isEmpty()
-                ? Guards.noSuchBranch(name)
-                : Guards.refused("branch " + name + " has not been merged"));
+        .orElse(swapped.getFirst());
+  }
+
+  private static Merge named(CatalogState state, String name, long id) {
+    Merge merge = state.merges().get(id);
+    if (merge == null || !merge.branchName().equals(name)) {
+      throw new ApiException(
+          Kind.NOT_FOUND,
+          "branch %s has no merge %d; see: anabranch merge history".formatted(name, id));
+    }
+    if (!hasSwapped(merge)) {
+      throw Guards.refused("merge %d of %s has not been merged".formatted(id, name));
+    }
+    return merge;
+  }
+
+  private static boolean hasSwapped(Merge merge) {
+    return merge.state() == State.MERGED || merge.state() == State.REVERTED;
   }
 
   /** Whoever may apply a merge may revert it. */

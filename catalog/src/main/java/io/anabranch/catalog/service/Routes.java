@@ -37,9 +37,9 @@ final class Routes {
 
     String answer(Caller caller, String name, String body) {
       requireRole(caller, roles);
+      Q request = Objects.requireNonNull(Json.readRequest(endpoint.request(), body));
       return Json.write(
-          Objects.requireNonNull(
-              handler.handle(caller, name, Json.readRequest(endpoint.request(), body))));
+          Objects.requireNonNull(handler.handle(caller.withBody(request), name, request)));
     }
   }
 

@@ -34,7 +34,8 @@ public record CatalogState(
     SequencedMap<String, User> users,
     SequencedMap<Long, AuditLog.Entry> audit,
     @Nullable SequencedMap<String, Switch> switchesByTask,
-    @Nullable SequencedMap<Long, RevertWindow> revertWindows) {
+    @Nullable SequencedMap<Long, RevertWindow> revertWindows,
+    @Nullable SequencedMap<String, Receipt> requestReceipts) {
   public static final String PRODUCTION_NAME = "production";
   static final CatalogState EMPTY =
       new CatalogState(
@@ -46,6 +47,7 @@ public record CatalogState(
           empty(),
           empty(),
           0,
+          empty(),
           empty(),
           empty(),
           empty(),
@@ -71,6 +73,11 @@ public record CatalogState(
   /** Returns the chances to revert, by the id of their merge. */
   public SequencedMap<Long, RevertWindow> windows() {
     return revertWindows == null ? empty() : revertWindows;
+  }
+
+  /** Returns the receipts of the latest commands to the API. */
+  public SequencedMap<String, Receipt> receipts() {
+    return requestReceipts == null ? empty() : requestReceipts;
   }
 
   public Optional<Switch> findSwitch(Task task) {

@@ -64,6 +64,10 @@ public sealed interface Edit {
   @WireTag(0xc9115c)
   record RemoveUser(String name) implements Edit {}
 
+  /** Remembers that a request has had its effect. */
+  @WireTag(0x7e4a13)
+  record PutReceipt(Receipt receipt) implements Edit {}
+
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)
   record Audit(AuditLog.Entry entry) implements Edit {}

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * free. With its shadows built it is BLOCKED by misfits, READY if the swap is postponed, or
  * SWAPPING. A command takes BLOCKED and READY back to BUILDING. Until it is SWAPPING it may be
  * PAUSED. It ends as MERGED, CANCELLED or REFUSED.
+ *
+ * @param revision of the branch's definition
+ * @param scope what its request or its approval showed; null if an older version opened it, or its
+ *     request was refused
  */
 public record Merge(
     long id,
@@ -26,7 +30,8 @@ public record Merge(
     Proposal proposal,
     Signatures signatures,
     Standing standing,
-    @Nullable Review reviewed) {
+    @Nullable Review reviewed,
+    @Nullable Scope scope) {
   /** A merge that reads no rows and takes longer has waited for a person, a merge or a node. */
   private static final Duration LONGEST_WITHOUT_A_WAIT = Duration.ofSeconds(5);
 
@@ -49,6 +54,10 @@ public record Merge(
             new MergeStatus.Estimate(List.of(), 0, 0, 0, null, null),
             List.of(),
             null);
+
+    public Proposal showing(List<Diff.Change> newChanges, List<String> newWarnings) {
+      return new Proposal(newChanges, newWarnings, estimate, rewrites, timing);
+    }
   }
 
   /**
@@ -113,12 +122,22 @@ public record Merge(
     return "adopt-" + id;
   }
 
+  /** Returns whether it is open and has not been applied. */
+  public boolean isUnderReview() {
+    return isOpen() && !isUnderWay();
+  }
+
   public Merge with(Proposal next) {
-    return new Merge(id, branch, branchName, revision, next, signatures, standing, reviewed);
+    return new Merge(id, branch, branchName, revision, next, signatures, standing, reviewed, scope);
   }
 
   public Merge with(Review next) {
-    return new Merge(id, branch, branchName, revision, proposal, signatures, standing, next);
+    return new Merge(id, branch, branchName, revision, proposal, signatures, standing, next, scope);
+  }
+
+  public Merge with(Scope next) {
+    return new Merge(
+        id, branch, branchName, revision, proposal, signatures, standing, reviewed, next);
   }
 
   public Merge builtIn(double seconds) {
@@ -150,6 +169,10 @@ public record Merge(
 
   public Merge approved(Act act) {
     return with(new Signatures(signatures.requested(), act, null)).moved(State.APPROVED, false);
+  }
+
+  public Merge unapproved() {
+    return with(new Signatures(signatures.requested(), null, null)).moved(State.REQUESTED, false);
   }
 
   public Merge applied(Act act, boolean postponeSwap) {
@@ -187,10 +210,10 @@ public record Merge(
   }
 
   private Merge with(Signatures next) {
-    return new Merge(id, branch, branchName, revision, proposal, next, standing, reviewed);
+    return new Merge(id, branch, branchName, revision, proposal, next, standing, reviewed, scope);
   }
 
   private Merge with(Standing next) {
-    return new Merge(id, branch, branchName, revision, proposal, signatures, next, reviewed);
+    return new Merge(id, branch, branchName, revision, proposal, signatures, next, reviewed, scope);
   }
 }

@@ -25,6 +25,7 @@ final class Replay {
   private SequencedMap<String, Task.Result> results;
   private SequencedMap<String, Switch> switches;
   private SequencedMap<Long, RevertWindow> windows;
+  private SequencedMap<String, Receipt> receipts;
   private long usersVersion;
   private SequencedMap<String, User> users;
   private SequencedMap<Long, AuditLog.Entry> audit;
@@ -38,6 +39,7 @@ final class Replay {
     results = from.results();
     switches = Objects.requireNonNullElse(from.switchesByTask(), CatalogState.empty());
     windows = from.windows();
+    receipts = from.receipts();
     usersVersion = from.usersVersion();
     users = from.users();
     audit = from.audit();
@@ -56,7 +58,8 @@ final class Replay {
         users,
         audit,
         switches,
-        windows);
+        windows,
+        receipts);
   }
 
   void apply(Edit edit) {
@@ -88,6 +91,8 @@ final class Replay {
         switches = with(switches, task, put.change());
       }
       case Edit.RemoveSwitch _ -> {}
+      case Edit.PutReceipt(Receipt receipt) ->
+          receipts = bounded(with(receipts, receipt.request(), receipt), KEPT_RESULTS, _ -> true);
       case Edit.PutUser(User user) -> {
         users = with(users, user.name(), user);
         usersVersion++;

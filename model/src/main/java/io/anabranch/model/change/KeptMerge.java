@@ -68,6 +68,20 @@ public record KeptMerge(SchemaChange change) {
     return keptTables().anyMatch(table -> !table.revert(Map.of()).rows().keepsKey());
   }
 
+  /** Returns whether a change that clients see destroys values, which a kept merge then hides. */
+  public static boolean destroysValues(SchemaChange visible) {
+    return visible.tables().stream()
+        .anyMatch(table ->
+            table instanceof TableChange.Dropped
+                || (table instanceof TableChange.Altered altered
+                    && !KeptTable.destroyed(altered).isEmpty()));
+  }
+
+  /** Returns whether it holds the only copy of some values. */
+  public boolean keepsValues() {
+    return destroysValues(StoredChanges.visible(change));
+  }
+
   public Set<TableId> createdTables() {
     return change.tables().stream()
         .filter(TableChange.Created.class::isInstance)
@@ -85,7 +99,7 @@ public record KeptMerge(SchemaChange change) {
   public List<Fillable> fillable() {
     return keptTables()
         .flatMap(table ->
-            table.fillable().stream()
+            KeptTable.destroyed(table.merged()).stream()
                 .map(column ->
                     new Fillable(table.merged().before(), column, table.merged().after())))
         .toList();

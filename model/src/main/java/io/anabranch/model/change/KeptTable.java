@@ -111,7 +111,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
   }
 
   /** Returns the old columns that the merge dropped or rewrote. */
-  List<Column> fillable() {
+  static List<Column> destroyed(TableChange.Altered merged) {
     return writable(merged.before()).stream()
         .filter(old -> undo(merged, old.id()).isEmpty())
         .toList();

@@ -101,14 +101,14 @@ final class Colleague {
           status);
       if (status.state() == State.READY) {
         holdOn();
-        client.call(Endpoint.MERGE_SWAP, BRANCH);
+        client.call(Endpoint.MERGE_SWAP, BRANCH, Messages.Target.LATEST);
       }
     }
   }
 
   private void pause() {
     try {
-      client.call(Endpoint.MERGE_PAUSE, BRANCH);
+      client.call(Endpoint.MERGE_PAUSE, BRANCH, Messages.Target.LATEST);
     } catch (ApiException tooLate) {
       world.check(
           tooLate.problem().kind() == Problem.Kind.REFUSED,
@@ -122,7 +122,7 @@ final class Colleague {
     world.check(status.state() == State.PAUSED, "a paused merge stays paused", status);
     check();
     world.count("paused merge");
-    client.call(Endpoint.MERGE_RESUME, BRANCH);
+    client.call(Endpoint.MERGE_RESUME, BRANCH, Messages.Target.LATEST);
   }
 
   /** Leaves the merge as it is for a while, or until the developer has merged. */

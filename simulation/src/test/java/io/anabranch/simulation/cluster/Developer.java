@@ -262,7 +262,7 @@ final class Developer {
     return switch (status.state()) {
       case CANCELLED -> restart();
       case BLOCKED -> apply();
-      case READY -> client.call(Endpoint.MERGE_SWAP, CHANGED);
+      case READY -> client.call(Endpoint.MERGE_SWAP, CHANGED, Messages.Target.LATEST);
       default -> throw new AssertionError("a merge without conflicts stopped: " + status);
     };
   }
@@ -288,7 +288,7 @@ final class Developer {
 
   private MergeStatus cancel() {
     try {
-      return client.call(Endpoint.MERGE_CANCEL, CHANGED);
+      return client.call(Endpoint.MERGE_CANCEL, CHANGED, Messages.Target.LATEST);
     } catch (ApiException tooLate) {
       world.check(
           tooLate.problem().kind() == Problem.Kind.REFUSED,
