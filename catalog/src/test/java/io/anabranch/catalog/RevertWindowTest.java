@@ -9,6 +9,8 @@ import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a merge can be reverted, and by whom. */
 class RevertWindowTest extends CatalogFixture {
@@ -118,6 +120,34 @@ class RevertWindowTest extends CatalogFixture {
 
     assertThat(catalog.finish(catalog.productionGateway, ddl).notices())
         .anyMatch(notice -> notice.message().contains("ends the chance to revert the merge of b"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ALTER TABLE t DROP v | ALTER TABLE t ADD v text",
+        "DROP TABLE t | CREATE TABLE t (id bigint PRIMARY KEY, v text)"
+      })
+  void whatARevertBringsBackIsNotWhatABranchAddedInItsPlace(String drop, String add) {
+    merge("first", drop, null);
+    catalog.createBranch(admin, "second");
+    catalog.ddl("second", add);
+    revert("first");
+
+    assertThat(admin.diff("second").conflicts())
+        .singleElement()
+        .satisfies(conflict -> assertThat(conflict.reason()).contains("a revert has brought"));
+  }
+
+  @Test
+  void aRevertLeavesACommentThatWasWrittenSince() {
+    catalog.ddl("production", "COMMENT ON TABLE t IS 'first'");
+    merge("b", "COMMENT ON TABLE t IS 'second'; COMMENT ON COLUMN t.v IS 'merged'", null);
+    catalog.ddl("production", "COMMENT ON TABLE t IS 'third'");
+    revert("b");
+
+    assertThat(admin.schema("production").sql()).contains("third").doesNotContain("merged");
   }
 
   private void approve(String branch, String ddl) {

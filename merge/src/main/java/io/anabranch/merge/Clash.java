@@ -67,4 +67,10 @@ final class Clash extends RuntimeException {
         "Production and the branch each added it, with different definitions.",
         "On the branch, rename it, drop it, or define it as production does.");
   }
+
+  static Clash restored() {
+    return new Clash(
+        "The branch added it anew, and a revert has brought production's old one back with its values.",
+        "On the branch, rename it or drop it.");
+  }
 }

@@ -6,6 +6,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.sql.bind.Retyping;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class ColumnMerge {
   private final Side production;
   private final Side branch;
+  private final Set<Long> restored;
 
-  ColumnMerge(Side production, Side branch) {
+  ColumnMerge(Side production, Side branch, Set<Long> restored) {
     this.production = production;
     this.branch = branch;
+    this.restored = restored;
   }
 
   /** Returns the merged column, or nothing if it is dropped. */
@@ -39,6 +42,9 @@ final class ColumnMerge {
   }
 
   private Column addedByBoth(ColumnId id) {
+    if (restored.contains(id.value())) {
+      throw Clash.restored();
+    }
     Column ours = production.table().column(id);
     Column theirs = branch.table().column(id);
     if (!production.agreesWith(branch, id)

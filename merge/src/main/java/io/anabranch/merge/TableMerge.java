@@ -30,14 +30,16 @@ final class TableMerge {
   private final Table base;
   private final Side production;
   private final Side branch;
+  private final Set<Long> restored;
   private final Conflicts conflicts;
   private final Map<ColumnId, Column> columns = new LinkedHashMap<>();
   private final List<Rule> rules = new ArrayList<>();
 
-  TableMerge(Side production, Side branch, Conflicts conflicts) {
+  TableMerge(Side production, Side branch, Set<Long> restored, Conflicts conflicts) {
     this.base = production.base();
     this.production = production;
     this.branch = branch;
+    this.restored = restored;
     this.conflicts = conflicts;
   }
 
@@ -56,7 +58,7 @@ final class TableMerge {
             conflicts.attempt(
                 () -> subject(id),
                 () ->
-                    new ColumnMerge(production, branch)
+                    new ColumnMerge(production, branch, restored)
                         .merge(id)
                         .ifPresent(column -> columns.put(id, column))));
     if (conflicts.count() == known) {

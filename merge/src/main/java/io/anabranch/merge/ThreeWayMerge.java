@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,7 @@ public final class ThreeWayMerge {
   private final Schema base;
   private final SchemaChange production;
   private final SchemaChange branch;
+  private final Set<Long> restored;
   private final Conflicts conflicts;
   private final List<SchemaChange> forProduction = new ArrayList<>();
 
@@ -30,16 +32,32 @@ public final class ThreeWayMerge {
 
   /** Takes a base and changes whose tables are all in the merged versions of their types. */
   private ThreeWayMerge(
-      Schema base, SchemaChange production, SchemaChange branch, Conflicts conflicts) {
+      Schema base,
+      SchemaChange production,
+      SchemaChange branch,
+      Set<Long> restored,
+      Conflicts conflicts) {
     this.base = base;
     this.production = production;
     this.branch = branch;
+    this.restored = restored;
     this.conflicts = conflicts;
     this.forBranch = production.byTable();
   }
 
   /** Merges two changes, each of which starts from {@code base}. */
   public static MergeResult merge(Schema base, SchemaChange production, SchemaChange branch) {
+    return merge(base, production, branch, Set.of());
+  }
+
+  /**
+   * Merges a branch's change with one of production's that may include reverts.
+   *
+   * @param restored the tables and columns that those brought back with their old values. Nothing
+   *     that the branch adds is the same as one of them
+   */
+  public static MergeResult merge(
+      Schema base, SchemaChange production, SchemaChange branch, Set<Long> restored) {
     var conflicts = new Conflicts();
     Schema ours = production.applyTo(base);
     Schema theirs = branch.applyTo(base);
@@ -50,7 +68,7 @@ public final class ThreeWayMerge {
     }
     var tables =
         new ThreeWayMerge(
-            sides.base(), sides.production().edits(), sides.branch().edits(), conflicts);
+            sides.base(), sides.production().edits(), sides.branch().edits(), restored, conflicts);
     tables.mergeTables();
     SchemaChange ofTables = effective(tables.forProduction);
     SchemaChange toMerged = sides.production().newTypes().then(ofTables);
@@ -144,6 +162,9 @@ public final class ThreeWayMerge {
   private void mergeCreated(TableChange.Created inProduction, TableChange.Created onBranch) {
     Table ours = inProduction.after();
     Table theirs = onBranch.after();
+    if (restored.contains(ours.id().value())) {
+      throw Clash.restored();
+    }
     Table renumbered = Side.renumber(theirs, ours, _ -> true);
     if (renumbered.columns().size() != ours.columns().size()
         || !renumbered.columns().stream()
@@ -173,7 +194,7 @@ public final class ThreeWayMerge {
   }
 
   private void mergeSides(Side ours, Side theirs) {
-    new TableMerge(ours, theirs, conflicts)
+    new TableMerge(ours, theirs, restored, conflicts)
         .merge()
         .ifPresent(merged -> {
           forProduction.add(merged.forProduction());

@@ -39,5 +39,6 @@ public final class OwnWriteRequests {
   /**
    * A {@link KeylessUpdate} of columns that the branch added or retyped, by their present names.
    */
-  public record Backfill(String table, List<String> columns, @Nullable String asUsing) {}
+  public record Backfill(
+      String table, List<String> columns, @Nullable String asUsing, boolean byKey) {}
 }

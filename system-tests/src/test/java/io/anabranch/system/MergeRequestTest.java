@@ -87,6 +87,25 @@ class MergeRequestTest {
   }
 
   @Test
+  void aFillRowByRowIsRefusedOnceTheMergeDestroysItsSource() throws Exception {
+    table("orm", "dollars int");
+    table("orm_other", "n int");
+    for (String fill :
+        List.of(
+            "UPDATE orm SET cents = 100 WHERE id = 1",
+            "INSERT INTO orm (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET cents = 100")) {
+      for (String drop : List.of("ALTER TABLE orm DROP dollars", "DROP TABLE orm_other")) {
+        branch("orm");
+        cluster.execute("orm", "ALTER TABLE orm ADD cents int", fill);
+        assertThat(api.requestMerge("orm").state()).isEqualTo(MergeStatus.State.REQUESTED);
+        cluster.execute("orm", drop);
+        assertThat(refusal("orm").message()).contains("orm.cents", "--without-rows");
+        api.await(api.dropBranch("orm"), _ -> {});
+      }
+    }
+  }
+
+  @Test
   void aBackfillFollowsItsValuesThroughLaterEdits() throws Exception {
     table("sizes", "size int");
     branch("edits");

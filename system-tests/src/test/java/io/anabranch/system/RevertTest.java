@@ -92,6 +92,57 @@ class RevertTest {
   }
 
   @Test
+  void aFillIsOnlyForValuesThatHaveNoWayBack() throws SQLException {
+    run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, price int NOT NULL)",
+        "INSERT INTO @ SELECT i, i FROM generate_series(1, 5) i");
+    merge("ALTER TABLE @ ALTER price TYPE bigint USING price * 100, ALTER price DROP NOT NULL");
+    run(
+        PRODUCTION,
+        "UPDATE @ SET price = 700 WHERE id = 2",
+        "UPDATE @ SET price = 250 WHERE id = 3",
+        "UPDATE @ SET price = 500000000000 WHERE id = 4",
+        "UPDATE @ SET price = NULL WHERE id = 5",
+        "INSERT INTO @ VALUES (6, 9900)");
+
+    cluster.ok("merge", "revert", name, "--fill", "price = -id");
+    assertThat(read("SELECT price FROM @ ORDER BY id"))
+        .containsExactly("1", "7", "-3", "-4", "-5", "99");
+  }
+
+  @Test
+  void rowsThatFollowEachOtherUnderOneKeyGetTheirOwnRandomDefaults() throws SQLException {
+    run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, token uuid NOT NULL DEFAULT gen_random_uuid())");
+    merge("ALTER TABLE @ DROP token");
+    run(PRODUCTION, "INSERT INTO @ VALUES (5)", "UPDATE @ SET id = 6", "INSERT INTO @ VALUES (5)");
+
+    cluster.ok("merge", "revert", name);
+    assertThat(read("SELECT token FROM @")).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aWriteThatOnlyComparesEqualIsStillAWrite() throws SQLException {
+    run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, due int)",
+        "INSERT INTO @ VALUES (1, 30), (2, 30), (3, 30)");
+    merge(
+        "ALTER TABLE @ ALTER due TYPE interval USING due * interval '1 day', ADD grace interval DEFAULT '30 days'");
+    run(
+        PRODUCTION,
+        "UPDATE @ SET due = '1 month' WHERE id = 1",
+        "UPDATE @ SET grace = '1 month' WHERE id = 2");
+
+    assertThat(
+            cluster.run("merge", "revert", name).json().findValues("key").stream()
+                .map(key -> key.get("id").asInt()))
+        .containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
   void newDataIsDiscardedOnlyWhenAskedTo() throws SQLException {
     run(
         PRODUCTION,

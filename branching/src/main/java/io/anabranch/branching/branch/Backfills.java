@@ -2,6 +2,7 @@ package io.anabranch.branching.branch;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Exprs;
@@ -17,9 +18,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The keyless updates behind a branch's own rows. Those that set a column which the branch adds or
- * retypes, before or after the update, are backfills. They are part of the {@link Overlay}, so they
- * are replicated and discarded with the rows.
+ * The updates behind a branch's own rows. Those that set a column which the branch adds or retypes,
+ * before or after the update, are backfills. They are part of the {@link Overlay}, so they are
+ * replicated and discarded with the rows.
  */
 public record Backfills(List<KeylessUpdate> updates) {
   static final Backfills NONE = new Backfills(List.of());
@@ -37,7 +38,10 @@ public record Backfills(List<KeylessUpdate> updates) {
     return new Backfills(List.copyOf(all));
   }
 
-  /** Returns those that a merge of the edits would lose. */
+  /**
+   * Returns those that a merge of the edits would lose. An update by key is more often a test's
+   * write, so it counts only where the merge destroys values that it may have been filled from.
+   */
   public List<Backfill> lostByMerging(SchemaChange edits) {
     List<Backfill> lost = new ArrayList<>();
     for (KeylessUpdate update : updates) {
@@ -46,15 +50,21 @@ public record Backfills(List<KeylessUpdate> updates) {
         List<String> names =
             altered.after().columns().stream()
                 .filter(column ->
-                    edited.contains(column.id()) && update.columns().contains(column.id()))
+                    edited.contains(column.id())
+                        && update.columns().contains(column.id())
+                        && (!update.isByKey() || destroysOthers(edits, column.id())))
                 .map(Column::name)
                 .toList();
         if (!names.isEmpty()) {
-          lost.add(new Backfill(altered.after().name(), names, update.asUsing()));
+          lost.add(new Backfill(altered.after().name(), names, update.asUsing(), update.isByKey()));
         }
       }
     }
     return lost;
+  }
+
+  private static boolean destroysOthers(SchemaChange edits, ColumnId filled) {
+    return KeptMerge.destroyedColumns(edits).anyMatch(column -> !column.id().equals(filled));
   }
 
   /**
@@ -77,7 +87,7 @@ public record Backfills(List<KeylessUpdate> updates) {
       wasEdited.removeAll(editedColumns(after, update.table()));
       columns.removeAll(wasEdited);
       if (!columns.isEmpty()) {
-        kept.add(new KeylessUpdate(update.table(), columns, update.asUsing()));
+        kept.add(update.withColumns(columns));
       }
     }
     return new Backfills(List.copyOf(kept));

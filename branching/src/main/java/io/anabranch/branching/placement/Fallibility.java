@@ -17,7 +17,15 @@ import java.util.Set;
  */
 public final class Fallibility {
   private static final Set<String> TOTAL_FUNCTIONS =
-      Set.of("lower", "upper", "length", "char_length", "nullif", "gen_random_uuid", "random");
+      Set.of(
+          "lower",
+          "upper",
+          "length",
+          "char_length",
+          "nullif",
+          "anabranch_identical",
+          "gen_random_uuid",
+          "random");
 
   private static final Set<String> DIVISIONS = Set.of("/", "%", "mod");
 
@@ -51,6 +59,7 @@ public final class Fallibility {
           Expr.In _,
           Expr.Case _,
           Expr.Coalesce _,
+          Expr.OnError _,
           Expr.Pinned _,
           Expr.Seeded _ ->
           true;

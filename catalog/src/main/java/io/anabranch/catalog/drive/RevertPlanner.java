@@ -61,7 +61,7 @@ final class RevertPlanner {
       throw new Stopped(Failure.of(invalid).as(Problem.Kind.BAD_REQUEST));
     }
     Schema present = state.production().current();
-    SchemaChange definitions = kept.change().definitionsReversed();
+    SchemaChange definitions = sparingLaterComments(kept.change().definitionsReversed(), present);
     Schema reverted = StoredChanges.visible(change).withDefinitions(definitions).applyTo(present);
     requireFreeNames(branch, reverted.tables().stream().flatMap(RevertPlanner::relationNames));
     requireFreeNames(
@@ -74,6 +74,18 @@ final class RevertPlanner {
         present.version(),
         change.withDefinitions(definitionsBetween(present, reverted)),
         revert.discardsNewData() ? Set.of() : kept.createdTables());
+  }
+
+  private static SchemaChange sparingLaterComments(SchemaChange back, Schema present) {
+    return new SchemaChange(
+        List.of(),
+        null,
+        back.types(),
+        back.comments().stream()
+            .filter(comment ->
+                comment.before().equals(present.comments().getOrDefault(comment.object(), "")))
+            .toList(),
+        back.namespaces());
   }
 
   private static Failure tooLate(String branch) {

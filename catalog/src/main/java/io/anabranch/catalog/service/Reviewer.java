@@ -163,11 +163,20 @@ final class Reviewer {
             .collect(
                 Collectors.joining(
                     ", ",
-                    "An UPDATE on the branch filled ",
+                    backfill.byKey()
+                        ? "Updates of single rows on the branch filled "
+                        : "An UPDATE on the branch filled ",
                     "; production will not get those values."))
-        + (backfill.asUsing() == null
-            ? " No USING gives the same fill, so run it on production after the merge, before its"
-                + " sources are dropped."
-            : " The same fill as a USING: " + backfill.asUsing() + ";");
+        + " "
+        + advice(backfill);
+  }
+
+  private static String advice(Backfill backfill) {
+    if (backfill.byKey()) {
+      return "The merge destroys values that they may have come from. If that was a data migration, write it as a USING, or run it on production before its sources are dropped.";
+    }
+    return backfill.asUsing() == null
+        ? "No USING gives the same fill, so run it on production after the merge, before its sources are dropped."
+        : "The same fill as a USING: " + backfill.asUsing() + ";";
   }
 }

@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import io.anabranch.api.AuditLog;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.util.Collections;
@@ -138,7 +139,10 @@ public record CatalogState(
   public MergeResult diff(Branch branch) {
     long base = branch.definition().baseVersion();
     return ThreeWayMerge.merge(
-        production.at(base), production.since(base), branch.definition().edits());
+        production.at(base),
+        production.since(base),
+        branch.definition().edits(),
+        Reversal.restoredBy(production.changesSince(base)));
   }
 
   /** Gives each switch of an older state file to its task, which was the first of its queue. */

@@ -16,6 +16,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.bind.Binder;
@@ -81,7 +82,10 @@ final class InsertPlanner {
         new Insertion(
             new RowBatch.Target(table),
             step,
-            Mover.of(planning.schema, table, conflicts.assignments()));
+            Mover.of(planning.schema, table, conflicts.assignments()),
+            conflicts.assignments().isEmpty()
+                ? null
+                : KeylessUpdates.byKey(table, conflicts.assignments()));
     planning.steps.add("Insert on " + table.name());
     if (insert.rows() instanceof Write.Values) {
       return new WritePlan(
@@ -100,7 +104,11 @@ final class InsertPlanner {
             : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
-  private record Insertion(RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
+  private record Insertion(
+      RowBatch.Target target,
+      ShardStep step,
+      @Nullable Mover mover,
+      @Nullable KeylessUpdate onConflict) {
     Outcome atOnce(Execution execution, RowSource rows) {
       RowBatch batch = new RowBatch(target, execution.shardCount());
       rows.drain(row -> {
@@ -129,7 +137,12 @@ final class InsertPlanner {
     }
 
     private Outcome send(Execution execution, RowBatch batch) {
-      Result result = step.run(execution, batch.route(step.arguments(execution)));
+      var routed = batch.route(step.arguments(execution));
+      KeylessUpdate update = onConflict;
+      Result result =
+          update == null
+              ? step.run(execution, routed)
+              : KeylessUpdates.run(step, execution, routed, () -> update);
       RowSource returned = batch.returned(execution, result);
       if (mover != null) {
         mover.move(execution, result.moved());

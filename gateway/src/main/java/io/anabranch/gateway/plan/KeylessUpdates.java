@@ -9,10 +9,17 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation.Assignment;
 import io.anabranch.sql.print.SqlPrinter;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +32,36 @@ final class KeylessUpdates {
 
   private KeylessUpdates() {}
 
+  /**
+   * Runs a step that may update rows. On a branch that is in a transaction, which tells a shard of
+   * the update before it commits.
+   */
+  static Result run(
+      ShardStep step,
+      Execution execution,
+      Map<Integer, Arguments> routed,
+      Supplier<KeylessUpdate> update) {
+    if (execution.session().databaseId().equals(DatabaseId.PRODUCTION)) {
+      return step.run(execution, routed);
+    }
+    Transaction transaction = execution.session().work().transaction();
+    Result result = step.run(execution, routed);
+    if (!routed.isEmpty()) {
+      transaction.note(Collections.min(routed.keySet()), update.get());
+    }
+    return result;
+  }
+
+  static KeylessUpdate byKey(Table table, List<Assignment> assignments) {
+    return KeylessUpdate.byKey(
+        table.id(), assignments.stream().map(Assignment::column).collect(toSet()));
+  }
+
   static KeylessUpdate describe(
       Table table, Access access, List<Assignment> assignments, Execution execution) {
+    if (access.isByFullKey()) {
+      return byKey(table, assignments);
+    }
     Expr filter = access.source(UnaryOperator.identity()).filter();
     return new KeylessUpdate(
         table.id(),
@@ -34,7 +69,8 @@ final class KeylessUpdates {
         asUsing(
             table,
             assignments.stream().map(assignment -> where(filter, assignment, table)).toList(),
-            execution));
+            execution),
+        null);
   }
 
   private static Assignment where(@Nullable Expr filter, Assignment assignment, Table table) {

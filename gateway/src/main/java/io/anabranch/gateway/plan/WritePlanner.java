@@ -12,9 +12,7 @@ import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.Result;
-import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.bind.Binder;
@@ -22,7 +20,6 @@ import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,23 +48,19 @@ final class WritePlanner {
                     renumbered(assignments, renumber),
                     returning.values.stream().map(renumber).toList()));
     Mover mover = Mover.of(planning.schema, table, assignments);
-    boolean keyless = !access.isByFullKey();
+
     return new WritePlan(
         "UPDATE",
         returning.columns,
         mover == null,
         execution -> {
           Map<Integer, Arguments> routed = access.route(execution, step.arguments(execution));
-          Transaction onBranch =
-              keyless && !execution.session().databaseId().equals(DatabaseId.PRODUCTION)
-                  ? execution.session().work().transaction()
-                  : null;
-          Result result = step.run(execution, routed);
-          if (onBranch != null) {
-            onBranch.note(
-                Collections.min(routed.keySet()),
-                KeylessUpdates.describe(table, access, assignments, execution));
-          }
+          Result result =
+              KeylessUpdates.run(
+                  step,
+                  execution,
+                  routed,
+                  () -> KeylessUpdates.describe(table, access, assignments, execution));
           RowSource rows = ShardStep.rows(execution, result, RowOrder.NONE);
           if (mover != null) {
             mover.move(execution, result.moved());

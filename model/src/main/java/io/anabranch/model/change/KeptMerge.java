@@ -70,11 +70,20 @@ public record KeptMerge(SchemaChange change) {
 
   /** Returns whether a change that clients see destroys values, which a kept merge then hides. */
   public static boolean destroysValues(SchemaChange visible) {
+    return destroyedColumns(visible).findAny().isPresent();
+  }
+
+  /**
+   * Returns the columns that a change drops or rewrites, with those of the tables that it drops.
+   */
+  public static Stream<Column> destroyedColumns(SchemaChange visible) {
     return visible.tables().stream()
-        .anyMatch(table ->
-            table instanceof TableChange.Dropped
-                || (table instanceof TableChange.Altered altered
-                    && !KeptTable.destroyed(altered).isEmpty()));
+        .flatMap(table ->
+            switch (table) {
+              case TableChange.Created _ -> Stream.empty();
+              case TableChange.Dropped(Table before) -> before.columns().stream();
+              case TableChange.Altered altered -> KeptTable.destroyed(altered).stream();
+            });
   }
 
   /** Returns whether it holds the only copy of some values. */

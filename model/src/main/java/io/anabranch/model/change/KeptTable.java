@@ -3,7 +3,6 @@ package io.anabranch.model.change;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
@@ -153,10 +152,13 @@ record KeptTable(TableChange.Altered merged, Table stored) {
     Expr unchanged =
         new Expr.And(
             List.of(found, same(present.reference(), stored.column(mergedName(old)).reference())));
-    return new Expr.Case(
-        old.type(),
-        List.of(new Expr.When(unchanged, kept)),
-        fill != null ? fill : Preimages.of(forward, old, present));
+    Expr back = Preimages.of(forward, old, present);
+    if (fill != null) {
+      back =
+          new Expr.OnError(
+              old.notNull() ? new Expr.Coalesce(old.type(), List.of(back, fill)) : back, fill);
+    }
+    return new Expr.Case(old.type(), List.of(new Expr.When(unchanged, kept)), back);
   }
 
   /** Returns, for each added column, the condition that no client has written to it. */
@@ -181,8 +183,9 @@ record KeptTable(TableChange.Altered merged, Table stored) {
         .toList();
   }
 
-  static Expr same(Expr left, Expr right) {
-    return new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, left, right));
+  /** Equality is not enough: '1 month' equals '30 days', and 1.0 equals 1.00. */
+  private static Expr same(Expr left, Expr right) {
+    return new Expr.Call(Type.BOOLEAN, "anabranch_identical", List.of(left, right));
   }
 
   private static List<Column> writable(Table table) {

@@ -28,7 +28,12 @@ final class Preimages {
     Expr fits = new Expr.And(List.of(new Expr.IsNull(value), Exprs.FALSE));
     if (Exprs.columns(forward).equals(Set.of(old.id()))) {
       candidate = solve(forward, value, UnaryOperator.identity()).orElse(nothing);
-      fits = KeptTable.same(Exprs.substitute(forward, Map.of(old.id(), candidate)), value);
+      fits =
+          new Expr.Not(
+              Typing.compare(
+                  Expr.Comparison.DISTINCT,
+                  Exprs.substitute(forward, Map.of(old.id(), candidate)),
+                  value));
     }
     String reason =
         "the old value of column \"%s\" cannot be worked out from its present one"

@@ -85,6 +85,27 @@ public record Reversal(List<TableChange.Altered> merged, List<Requirement> requi
     return left;
   }
 
+  /**
+   * Returns the ids of the tables and columns that a series of changes brings back, by reverting
+   * merges from before its start. They look new, but hold their old values.
+   */
+  public static Set<Long> restoredBy(Collection<SchemaChange> changes) {
+    Set<Long> restored = new HashSet<>();
+    for (SchemaChange change : cancelPairs(changes)) {
+      for (TableChange table :
+          change.reversal() == null ? List.<TableChange>of() : change.tables()) {
+        if (table instanceof TableChange.Created) {
+          restored.add(table.id().value());
+        } else if (table instanceof TableChange.Altered altered) {
+          altered.after().columns().stream()
+              .filter(column -> altered.before().findColumn(column.id()).isEmpty())
+              .forEach(column -> restored.add(column.id().value()));
+        }
+      }
+    }
+    return restored;
+  }
+
   private static SchemaChange without(SchemaChange change, TableId table) {
     return change.withTables(
         change.tables().stream().filter(other -> !other.id().equals(table)).toList());

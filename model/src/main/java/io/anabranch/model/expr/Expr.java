@@ -126,6 +126,18 @@ public sealed interface Expr {
   @WireTag(0x5b455c)
   record Coalesce(Type type, List<Expr> operands) implements Expr {}
 
+  /**
+   * The value of {@code attempt}, or that of {@code fallback} where the attempt fails on its data.
+   * SQL has no way to write one.
+   */
+  @WireTag(0x7e4a41)
+  record OnError(Expr attempt, Expr fallback) implements Expr {
+    @Override
+    public Type type() {
+      return attempt.type();
+    }
+  }
+
   /** An operand that sees a fixed time and time zone, wherever and whenever it runs. */
   @WireTag(0xfbaf42)
   record Pinned(Environment environment, Expr operand) implements Expr {

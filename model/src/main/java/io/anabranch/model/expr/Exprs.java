@@ -15,6 +15,7 @@ import io.anabranch.model.expr.Expr.ExactCast;
 import io.anabranch.model.expr.Expr.In;
 import io.anabranch.model.expr.Expr.IsNull;
 import io.anabranch.model.expr.Expr.Not;
+import io.anabranch.model.expr.Expr.OnError;
 import io.anabranch.model.expr.Expr.Or;
 import io.anabranch.model.expr.Expr.Parameter;
 import io.anabranch.model.expr.Expr.Pinned;
@@ -114,6 +115,8 @@ public final class Exprs {
                   .toList(),
               map.apply(choice.otherwise()));
       case Coalesce coalesce -> new Coalesce(coalesce.type(), mapAll(coalesce.operands(), map));
+      case OnError onError ->
+          new OnError(map.apply(onError.attempt()), map.apply(onError.fallback()));
       case Pinned pinned -> new Pinned(pinned.environment(), map.apply(pinned.operand()));
       case Seeded seeded ->
           new Seeded(seeded.seed(), mapAll(seeded.key(), map), map.apply(seeded.operand()));
@@ -233,5 +236,10 @@ public final class Exprs {
     Expr pinned =
         isOpen(expr, Volatility.STABLE, Pinned.class) ? new Pinned(environment, expr) : expr;
     return volatility(pinned) == Volatility.VOLATILE ? new Seeded(seed, key, pinned) : pinned;
+  }
+
+  /** Lets an expression's random values be drawn anew each time, whatever the row's key. */
+  public static Expr unseeded(Expr expr) {
+    return rewrite(expr, node -> node instanceof Seeded seeded ? seeded.operand() : node);
   }
 }

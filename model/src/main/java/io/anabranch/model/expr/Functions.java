@@ -28,6 +28,7 @@ final class Functions {
     ByteFunctions.defineIn(library);
     TimeFunctions.defineIn(library);
     JsonFunctions.defineIn(library);
+    RevertFunctions.defineIn(library);
     return library.build();
   }
 

@@ -2,6 +2,7 @@ package io.anabranch.model.expr;
 
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr.And;
 import io.anabranch.model.expr.Expr.Call;
 import io.anabranch.model.expr.Expr.Case;
@@ -15,6 +16,7 @@ import io.anabranch.model.expr.Expr.ExactCast;
 import io.anabranch.model.expr.Expr.In;
 import io.anabranch.model.expr.Expr.IsNull;
 import io.anabranch.model.expr.Expr.Not;
+import io.anabranch.model.expr.Expr.OnError;
 import io.anabranch.model.expr.Expr.Or;
 import io.anabranch.model.expr.Expr.Parameter;
 import io.anabranch.model.expr.Expr.Pinned;
@@ -38,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns an expression into a tree of closures, with columns and functions looked up once. */
 final class NodeCompiler {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   private final Layout layout;
 
   NodeCompiler(Layout layout) {
@@ -60,6 +64,7 @@ final class NodeCompiler {
       case In in -> in(in);
       case Case choice -> choice(choice);
       case Coalesce coalesce -> coalesce(compileAll(coalesce.operands()));
+      case OnError onError -> onError(compile(onError.attempt()), compile(onError.fallback()));
       case Pinned pinned -> pinned(pinned.environment(), compile(pinned.operand()));
       case Seeded seeded -> seeded(seeded);
     };
@@ -276,6 +281,19 @@ final class NodeCompiler {
         }
       }
       return null;
+    };
+  }
+
+  private static Node onError(Node attempt, Node fallback) {
+    return frame -> {
+      try {
+        return attempt.value(frame);
+      } catch (SqlException failure) {
+        if (!failure.state().code().startsWith(DATA_EXCEPTION_CLASS)) {
+          throw failure;
+        }
+        return fallback.value(frame);
+      }
     };
   }
 

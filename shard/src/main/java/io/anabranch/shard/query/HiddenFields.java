@@ -3,6 +3,7 @@ package io.anabranch.shard.query;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowFormat;
@@ -35,10 +36,16 @@ final class HiddenFields {
     fields = Hidden.columnsOf(table).stream().map(column -> field(column, visible)).toList();
   }
 
+  /**
+   * A random default is stored as a function of the key. A row keeps its value when its key
+   * changes, so the next row under the old key must draw its own.
+   */
   private static Field field(Column column, Layout visible) {
     return new Field(
         column.type(),
-        column.defaultValue() == null ? null : Evaluator.compile(column.defaultValue(), visible));
+        column.defaultValue() == null
+            ? null
+            : Evaluator.compile(Exprs.unseeded(column.defaultValue()), visible));
   }
 
   /** A row that was updated, or that moved here from another shard, has them already. */

@@ -229,6 +229,7 @@ public final class Retyping {
           Expr.Parameter _,
           Expr.ExactCast _,
           Expr.IsNull _,
+          Expr.OnError _,
           Expr.Pinned _,
           Expr.Seeded _ ->
           Exprs.withChildren(node, operands);

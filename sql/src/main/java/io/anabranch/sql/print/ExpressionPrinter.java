@@ -46,6 +46,7 @@ final class ExpressionPrinter {
       case Expr.Case _ -> choice(operands);
       case Expr.Coalesce _ -> "COALESCE" + list(operands);
       case Expr.ExactCast cast -> print(new Expr.Cast(cast.type(), cast.operand(), false));
+      case Expr.OnError onError -> print(onError.attempt());
       case Expr.Pinned _, Expr.Seeded _ -> print(unwrapped(expr));
     };
   }
