@@ -4,7 +4,7 @@ Trigger: two stacked branches both drop `total`. The first is merged, so the dif
 is approved. The drop turns out to be a mistake and is reverted. Then the second is applied, with --keep 0.
 Right: `total` stays, or the merge is refused until someone approves the drop. In the control the second branch never dropped it.
 
-Status: open
+Status: fixed
 """
 
 from lib import Bug, CONTROL, Cluster, expect, run

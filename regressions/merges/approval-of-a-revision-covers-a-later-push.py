@@ -6,7 +6,7 @@ DROP COLUMN. The script makes pr-7 afresh, and its revisions count from the star
 that they read, which is also all that the console sends.
 Right: the approval is refused, and `merge` exits 3. The control leaves the second push out.
 
-Status: open
+Status: fixed
 """
 
 import json

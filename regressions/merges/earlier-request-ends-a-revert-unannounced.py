@@ -4,7 +4,7 @@ Trigger: `index` is requested; `drop` drops a column of the same table and merge
 Right: the status says so before the approval, or the merge is refused, or the column can still come back.
 The control requests `index` after the other merge.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -9,7 +9,7 @@ which changes no total there. The first merge is reverted, so production's `fee`
 Right: the branch's merge is refused as a conflict, or totals stay as the branch showed them.
 The control does not revert.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -5,7 +5,7 @@ token gives a new token.
 Trigger: a client repeats a request, with its key, after someone else's later command.
 Right: the repeats change nothing. The control leaves the repeats out.
 
-Status: open
+Status: fixed
 """
 
 import http.client

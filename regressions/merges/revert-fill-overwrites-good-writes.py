@@ -3,7 +3,7 @@
 Trigger: after `USING price * 100`, clients write 700, 9900 and 250. Only 250 has no way back, so the refusal names it and advises a fill.
 Right: with `--fill 'price = 0'`, 7, 99 and 0. The control writes no 250 and needs no fill.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -11,7 +11,7 @@ to an added column blocks the revert, unless --discard-new-data is given.
 
 The control inserts under a new key, and writes '2 months'.
 
-Status: open
+Status: fixed
 """
 
 from lib import Bug, CONTROL, Cluster, run

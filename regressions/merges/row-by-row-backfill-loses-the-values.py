@@ -4,7 +4,7 @@ Trigger: a branch adds `cents`, fills it with one UPDATE for each key, and drops
 Right: the request is refused, as for one UPDATE of all rows, since the merge would destroy the only copy of the amounts.
 The control fills all rows in one UPDATE.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -7,7 +7,7 @@ Trigger: `merge request`, `approve` and `apply` are simply run again on the merg
 Right: `merge revert`, repeated if need be, brings the dropped column back with its values.
 The control merges each branch once.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -1,0 +1,14 @@
+# A backfill made row by row was merged without its values
+
+Found by independent model-run testing of 03e44ccd. A branch added `cents`, filled it with one `UPDATE` for each key, as an ORM does, and dropped `dollars`. The request passed, and production got zeros.
+
+**Cause.** Gateways noted only updates that fix no primary key, so that a test's write would not be taken for a backfill.
+
+**Fix.** They note every update on a branch, and upserts too, with a mark for those by key. Such an update of an added or retyped column refuses the request if the merge also drops a table, or drops or rewrites another column.
+That may be in any table, since a migration can move a column between two. Where nothing is destroyed, the write still passes.
+
+**Cost.** A lone update by key on a branch runs as a transaction, with a request to note it before the commit. Production is not affected. A test's write beside a dropped column needs `branch reset` or `--without-rows`.
+
+**What stays.** Rows that a branch inserts into a table that it created are only counted as staying behind, even if it drops their source.
+
+**Test.** `MergeRequestTest.aFillRowByRowIsRefusedOnceTheMergeDestroysItsSource`.
