@@ -3,7 +3,7 @@
 Trigger: a branch fills a column with gen_random_uuid(). Another merges a conversion of a key column from integer to text first.
 Right: production gets the values that the branch showed, or the merge is a conflict. The control converts a column outside the key.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

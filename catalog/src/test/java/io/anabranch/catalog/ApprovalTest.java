@@ -102,6 +102,19 @@ class ApprovalTest extends CatalogFixture {
   }
 
   @Test
+  void aChangeOfAnEnumThatARevertNeedsCountsAsEndingIt() {
+    catalog.ddl(
+        "production",
+        "CREATE TYPE mood AS ENUM ('sad')",
+        "CREATE TABLE u (id int PRIMARY KEY, m mood)");
+    catalog.approved("value", "ALTER TYPE mood ADD VALUE 'glad'");
+    merged("drop", "DROP TABLE u");
+
+    assertProblem(Kind.REFUSED, "revert the merge of drop", () -> admin.applyMerge("value", false));
+    assertThat(admin.diff("value").warnings()).anyMatch(line -> line.contains("ends the chance"));
+  }
+
+  @Test
   void aWaiverThatIsAddedLaterNeedsANewApprovalAndIsAudited() {
     catalog.approved("b", "ALTER TABLE t ADD a int");
     assertThat(admin.requestMerge("b").state()).isEqualTo(State.APPROVED);

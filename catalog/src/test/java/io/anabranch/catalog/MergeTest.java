@@ -72,6 +72,22 @@ class MergeTest extends CatalogFixture {
   }
 
   @Test
+  void aMergeQueuesBehindAnAutomaticRebaseOfItsBranch() {
+    catalog.approved("b", "CREATE TABLE u (id int PRIMARY KEY)");
+    catalog.branches.building = true;
+    catalog.production.rowsPerTable = 0;
+    catalog.ddl("production", "ALTER TABLE t ALTER v TYPE text USING lower(v)");
+    catalog.await(catalog.branches::hasShadows);
+
+    assertThat(admin.applyMerge("b", false).state()).isEqualTo(State.QUEUED);
+    catalog.branches.building = false;
+    MergeStatus merged = catalog.settle("b");
+    assertThat(merged.state()).isEqualTo(State.MERGED);
+    assertThat(merged.warnings()).isEmpty();
+    assertThat(admin.schema("b").sql()).isEqualTo(admin.schema("production").sql());
+  }
+
+  @Test
   void misfitsBlockAMergeUntilItIsAppliedAgainAndAbortedSwapsAreRetried() {
     catalog.approved("b", "ALTER TABLE t ALTER v SET NOT NULL");
     catalog.production.hasMisfit = true;

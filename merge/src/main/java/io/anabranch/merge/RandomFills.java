@@ -7,7 +7,6 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Table;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /** Keeps two rows from getting the same random value. */
 final class RandomFills {
@@ -26,15 +25,22 @@ final class RandomFills {
         rows.to().keyReferences().stream()
             .map(part -> Exprs.substitute(part, rows.valuesById()))
             .toList();
-    UnaryOperator<Expr> rule =
-        node ->
-            node instanceof Expr.Seeded(long seed, List<Expr> key, Expr operand)
-                    && !covers(key, oldKey)
-                    && !covers(key, newKey)
-                ? new Expr.Seeded(seed, oldKey, operand)
-                : node;
-    List<Expr> values = rows.values().stream().map(value -> Exprs.rewrite(value, rule)).toList();
+    List<Expr> values =
+        rows.values().stream().map(value -> distinct(value, oldKey, newKey)).toList();
     return new TableChange.Altered(before, after, new RowMapping(rows.from(), rows.to(), values));
+  }
+
+  private static Expr distinct(Expr value, List<Expr> oldKey, List<Expr> newKey) {
+    // A key that was worked out backwards counts only where it gives the present one again.
+    if (value instanceof Expr.OnError(Expr attempt, Expr fallback)) {
+      return new Expr.OnError(attempt, distinct(fallback, oldKey, newKey));
+    }
+    Expr node = Exprs.mapChildren(value, child -> distinct(child, oldKey, newKey));
+    return node instanceof Expr.Seeded(long seed, List<Expr> key, Expr operand)
+            && !covers(key, oldKey)
+            && !covers(key, newKey)
+        ? new Expr.Seeded(seed, oldKey, operand)
+        : node;
   }
 
   private static boolean covers(List<Expr> parts, List<Expr> key) {

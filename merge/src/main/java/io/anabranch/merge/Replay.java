@@ -2,6 +2,7 @@ package io.anabranch.merge;
 
 import com.google.common.collect.Maps;
 import io.anabranch.model.change.ColumnLineage;
+import io.anabranch.model.change.Preimages;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -10,6 +11,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Retyping;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -102,18 +104,59 @@ final class Replay {
           Binder.assign(replayed.now(ordinary.get().reference()), column));
     }
     if (fill.value() instanceof Expr.Seeded(long seed, List<Expr> key, Expr operand)) {
-      return replayed.fill(column, new Expr.Seeded(seed, key(key), restate(operand, column)));
+      return replayed.fill(column, seeded(seed, key, restate(operand, column)));
     }
     return replayed.fill(column, restate(fill.value(), column));
   }
 
   /** Any key that tells rows apart will do, but the author's gives the values that it showed. */
-  private List<Expr> key(List<Expr> written) {
+  private Expr seeded(long seed, List<Expr> written, Expr operand) {
     try {
-      return written.stream().map(part -> Retyping.rebind(part, inputs(part))).toList();
+      return new Expr.Seeded(seed, written.stream().map(this::rebind).toList(), operand);
     } catch (Clash _) {
-      return target.table().layout().keyReferences();
+      List<Expr> present = target.table().layout().keyReferences();
+      // A row whose key has no way back takes another seed, or it could share a key with one that
+      // has.
+      return keyBeforeConversion(written)
+          .<Expr>map(old ->
+              new Expr.OnError(
+                  new Expr.Seeded(seed, old, operand), new Expr.Seeded(~seed, present, operand)))
+          .orElseGet(() -> new Expr.Seeded(seed, present, operand));
     }
+  }
+
+  /**
+   * Works the base's key out backwards, if that is the author's and the target has converted it.
+   */
+  private Optional<List<Expr>> keyBeforeConversion(List<Expr> written) {
+    List<Column> key = target.base().keyColumns();
+    List<ColumnId> read =
+        written.stream()
+            .flatMap(part -> Exprs.columns(part).stream())
+            .map(author.lineage()::columnOf)
+            .toList();
+    if (target.rekeys()
+        || !read.equals(target.base().primaryKey().columns())
+        || read.stream().anyMatch(author::rewrites)) {
+      return Optional.empty();
+    }
+    List<Expr> parts = new ArrayList<>();
+    for (Column old : key) {
+      Column present = target.table().column(old.id());
+      Optional<Expr> part =
+          target.rewrites(old.id())
+              ? Preimages.find(target.value(old.id()), old, present)
+              : Optional.of(present.reference());
+      if (part.isEmpty()) {
+        return Optional.empty();
+      }
+      parts.add(part.get());
+    }
+    return Optional.of(parts);
+  }
+
+  private Expr rebind(Expr part) {
+    return Retyping.rebind(part, inputs(part));
   }
 
   private Expr restate(Expr value, Column column) {

@@ -7,13 +7,16 @@ import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.Collections;
 import java.util.HashMap;
@@ -101,28 +104,50 @@ final class Keeping {
 
   /** Says which merges that have swapped can no longer be reverted after a change. */
   static Stream<String> warnings(CatalogState state, String subject, SchemaChange change) {
-    return overlapping(state, change).stream()
-        .filter(RevertWindow::isOpen)
+    return endedBy(state, change)
         .map(window ->
-            "%s ends the chance to revert the merge of %s, which changed the same table."
+            "%s ends the chance to revert the merge of %s, which changed the same table or uses the same type."
                 .formatted(subject, state.merge(window.mergeId()).branchName()));
+  }
+
+  /** A revert is refused once an enum has changed that it would have to bring back or to use. */
+  private static Stream<RevertWindow> endedBy(CatalogState state, SchemaChange change) {
+    return state.windows().values().stream()
+        .filter(window ->
+            window.isOpen() && endsChance(change, StoredChanges.visible(window.kept().change())));
+  }
+
+  private static boolean endsChance(SchemaChange change, SchemaChange earlier) {
+    Stream<Long> needed =
+        Stream.concat(
+            earlier.types().stream().map(TypeChange::id),
+            earlier.tables().stream()
+                .flatMap(table ->
+                    switch (table) {
+                      case TableChange.Created _ -> Stream.empty();
+                      case TableChange.Dropped(Table before) -> EnumVersions.usedBy(before);
+                      case TableChange.Altered altered -> EnumVersions.usedBy(altered.before());
+                    })
+                .map(EnumType::id));
+    Set<Long> changed = change.types().stream().map(TypeChange::id).collect(Collectors.toSet());
+    return !Collections.disjoint(tablesOf(change), tablesOf(earlier))
+        || needed.anyMatch(changed::contains);
   }
 
   /** Returns the merges whose kept values a change would destroy. */
   static Stream<Merge> losingValues(CatalogState state, SchemaChange change) {
-    return overlapping(state, change).stream()
-        .filter(window -> window.isOpen() && window.kept().keepsValues())
+    return endedBy(state, change)
+        .filter(window -> window.kept().keepsValues())
         .map(window -> state.merge(window.mergeId()));
   }
 
   /** Returns the other branches' open merges that would be among those, if they swapped first. */
   static Stream<Merge> aboutToKeepValues(CatalogState state, Branch branch, SchemaChange change) {
-    Set<TableId> tables = tablesOf(change);
     return state.merges().values().stream()
         .filter(other -> other.isOpen() && !other.branch().equals(branch.id()))
         .filter(other -> {
           SchemaChange edits = state.branch(other.branch()).definition().edits();
-          return !Collections.disjoint(tables, tablesOf(edits)) && KeptMerge.destroysValues(edits);
+          return endsChance(change, edits) && KeptMerge.destroysValues(edits);
         });
   }
 

@@ -17,30 +17,47 @@ import java.util.function.UnaryOperator;
  * exact arithmetic with constants, and the result counts only if rewriting it gives the value
  * again.
  */
-final class Preimages {
+public final class Preimages {
   private Preimages() {}
 
   /** Returns an old column's value over the present one. It fails where there is none. */
   static Expr of(Expr forward, Column old, Column present) {
     Expr nothing = Exprs.constant(old.type(), null);
-    Expr value = present.reference();
-    Expr candidate = nothing;
-    Expr fits = new Expr.And(List.of(new Expr.IsNull(value), Exprs.FALSE));
-    if (Exprs.columns(forward).equals(Set.of(old.id()))) {
-      candidate = solve(forward, value, UnaryOperator.identity()).orElse(nothing);
-      fits =
-          new Expr.Not(
-              Typing.compare(
-                  Expr.Comparison.DISTINCT,
-                  Exprs.substitute(forward, Map.of(old.id(), candidate)),
-                  value));
+    if (!readsOnly(forward, old)) {
+      return require(
+          new Expr.And(List.of(new Expr.IsNull(present.reference()), Exprs.FALSE)), nothing, old);
     }
+    return find(forward, old, present).orElseGet(() -> checked(nothing, forward, old, present));
+  }
+
+  /** Like {@link #of}, but empty if the rewrite is of a kind that has no way back. */
+  public static Optional<Expr> find(Expr forward, Column old, Column present) {
+    return readsOnly(forward, old)
+        ? solve(forward, present.reference(), UnaryOperator.identity())
+            .map(candidate -> checked(candidate, forward, old, present))
+        : Optional.empty();
+  }
+
+  private static boolean readsOnly(Expr forward, Column old) {
+    return Exprs.columns(forward).equals(Set.of(old.id()));
+  }
+
+  private static Expr checked(Expr candidate, Expr forward, Column old, Column present) {
+    Expr again = Exprs.substitute(forward, Map.of(old.id(), candidate));
+    return require(
+        new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, again, present.reference())),
+        candidate,
+        old);
+  }
+
+  private static Expr require(Expr fits, Expr candidate, Column old) {
     String reason =
         "the old value of column \"%s\" cannot be worked out from its present one"
             .formatted(old.name());
     Expr required =
         Typing.function("anabranch_require", List.of(fits, Exprs.constant(Type.TEXT, reason)));
-    return new Expr.Case(old.type(), List.of(new Expr.When(required, candidate)), nothing);
+    return new Expr.Case(
+        old.type(), List.of(new Expr.When(required, candidate)), Exprs.constant(old.type(), null));
   }
 
   /**

@@ -46,8 +46,7 @@ final class ExpressionPrinter {
       case Expr.Case _ -> choice(operands);
       case Expr.Coalesce _ -> "COALESCE" + list(operands);
       case Expr.ExactCast cast -> print(new Expr.Cast(cast.type(), cast.operand(), false));
-      case Expr.OnError onError -> print(onError.attempt());
-      case Expr.Pinned _, Expr.Seeded _ -> print(unwrapped(expr));
+      case Expr.OnError _, Expr.Pinned _, Expr.Seeded _ -> print(unwrapped(expr));
     };
   }
 
@@ -75,6 +74,7 @@ final class ExpressionPrinter {
     return switch (expr) {
       case Expr.Pinned pinned -> unwrapped(pinned.operand());
       case Expr.Seeded seeded -> unwrapped(seeded.operand());
+      case Expr.OnError onError -> unwrapped(onError.attempt());
       default -> expr;
     };
   }
