@@ -57,12 +57,17 @@ final class CatalogConnection {
         Endpoint.PREFIX
             + endpoint.path().replace("{name}", URLEncoder.encode(name, UTF_8).replace("+", "%20"));
     long deadline = System.nanoTime() + patience.toNanos();
+    int attempt = 1;
     for (Duration timeout = FIRST_READ_TIMEOUT; ; timeout = READ_TIMEOUT) {
       String failure = "no server is configured";
       for (int tried = 0; tried < servers.size(); tried++) {
         URI server = servers.get(Math.floorMod(preferred.get(), servers.size()));
         try {
-          return exchange(server.resolve(path), endpoint, request, requestId, timeout);
+          HttpURLConnection http =
+              connect(server.resolve(path), endpoint, request, requestId, attempt, timeout);
+          // From here on a replica may hold a copy, and run it long after this client has moved on.
+          attempt++;
+          return exchange(http, endpoint, request);
         } catch (IOException e) {
           if (e.getCause() instanceof CertificateException) {
             throw new ApiException(
@@ -80,8 +85,8 @@ final class CatalogConnection {
     }
   }
 
-  private <Q, R> R exchange(
-      URI uri, Endpoint<Q, R> endpoint, Q request, String requestId, Duration timeout)
+  private <Q> HttpURLConnection connect(
+      URI uri, Endpoint<Q, ?> endpoint, Q request, String requestId, int attempt, Duration timeout)
       throws IOException {
     var http = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && http instanceof HttpsURLConnection https) {
@@ -93,9 +98,18 @@ final class CatalogConnection {
     http.setRequestMethod(endpoint.method().name());
     http.setRequestProperty("Authorization", "Bearer " + token);
     http.setRequestProperty(Endpoint.REQUEST_ID, requestId);
+    http.setRequestProperty(Endpoint.ATTEMPT, Integer.toString(attempt));
     if (!(request instanceof Messages.Empty)) {
       http.setDoOutput(true);
       http.setRequestProperty("Content-Type", "application/json");
+    }
+    http.connect();
+    return http;
+  }
+
+  private static <Q, R> R exchange(HttpURLConnection http, Endpoint<Q, R> endpoint, Q request)
+      throws IOException {
+    if (http.getDoOutput()) {
       try (OutputStream out = http.getOutputStream()) {
         out.write(Json.write(request).getBytes(UTF_8));
       }

@@ -24,6 +24,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   /** The header that names a request, so that repeating it has no second effect. */
   public static final String REQUEST_ID = "Idempotency-Key";
 
+  /** The header that numbers the copies of a request, so that one which arrives late is dropped. */
+  public static final String ATTEMPT = "Idempotency-Attempt";
+
   /** The methods in use. */
   public enum Method {
     GET,

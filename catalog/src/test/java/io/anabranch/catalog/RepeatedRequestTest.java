@@ -3,15 +3,25 @@ package io.anabranch.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.api.ApiClient;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Json;
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Problem;
 import io.anabranch.api.Role;
 import io.anabranch.api.Users;
+import io.anabranch.catalog.http.HttpApi;
+import io.anabranch.catalog.service.ApiCall;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** One idempotency key is one effect, and a command reaches only the merge that it is meant for. */
@@ -93,15 +103,52 @@ class RepeatedRequestTest extends CatalogFixture {
     assertThat(send("POST", "/branches/b", "{\"paused\": true}").body()).contains("another body");
   }
 
+  @Test
+  void aCopyThatASilentReplicaHeldDoesNothingWhenItArrives() throws Exception {
+    catalog.createBranch(admin, "b");
+    catalog.ddl("b", "ALTER TABLE t DROP v");
+    var held = new CopyOnWriteArrayList<ApiCall>();
+    String token;
+    try (HttpApi silent =
+        HttpApi.start(
+            call -> {
+              held.add(call);
+              return ApiCall.Answer.of(new Problem(Problem.Kind.UNAVAILABLE, "silent"));
+            },
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            null)) {
+      List<URI> servers = new ArrayList<>(catalog.addresses());
+      servers.addFirst(URI.create("http://127.0.0.1:" + silent.address().getPort()));
+      Supplier<ApiClient> client = () -> new ApiClient(servers, TestCatalog.ADMIN_TOKEN, null);
+      assertProblem(
+          Problem.Kind.REFUSED, "no open merge", () -> client.get().approveMerge("b", null));
+      token = client.get().addUser("billing", List.of(Role.APPLICATION)).token();
+    }
+    admin.requestMerge("b");
+
+    assertThat(held).hasSize(2);
+    for (ApiCall copy : held) {
+      assertThat(send(copy).body()).contains("a later attempt");
+    }
+    assertThat(admin.mergeStatus("b").state()).isEqualTo(State.REQUESTED);
+    assertThat(catalog.client(token).me().name()).isEqualTo("billing");
+  }
+
   private HttpResponse<String> send(String method, String path, String body) throws Exception {
+    return send(
+        new ApiCall(method, Endpoint.PREFIX + path, TestCatalog.ADMIN_TOKEN, "the-same", 0, body));
+  }
+
+  private HttpResponse<String> send(ApiCall call) throws Exception {
     // The client waits for a leader, which a single request would not.
     admin.me();
     try (HttpClient http = HttpClient.newHttpClient()) {
       return http.send(
-          HttpRequest.newBuilder(catalog.addresses().getLast().resolve(Endpoint.PREFIX + path))
-              .header("Authorization", "Bearer " + TestCatalog.ADMIN_TOKEN)
-              .header(Endpoint.REQUEST_ID, "the-same")
-              .method(method, HttpRequest.BodyPublishers.ofString(body, UTF_8))
+          HttpRequest.newBuilder(catalog.addresses().getLast().resolve(call.path()))
+              .header("Authorization", "Bearer " + call.token())
+              .header(Endpoint.REQUEST_ID, call.requestId())
+              .header(Endpoint.ATTEMPT, Integer.toString(call.attempt()))
+              .method(call.method(), HttpRequest.BodyPublishers.ofString(call.body(), UTF_8))
               .build(),
           HttpResponse.BodyHandlers.ofString());
     }

@@ -46,7 +46,8 @@ class RandomFillsTest {
     var table = (TableChange.Altered) change.tables().getFirst();
     Object value = TextFormat.parse(table.before().column("k").type(), k, Zone.UTC);
     var row = new RowCodec(table.before().layout()).encode(List.of(1L, value));
-    return new RowCodec(table.after().layout()).get(new Translator(table.rows()).translate(row).row(), 2);
+    return new RowCodec(table.after().layout())
+        .get(new Translator(table.rows()).translate(row).row(), 2);
   }
 
   private SchemaChange edit(Schema schema, String sql) {

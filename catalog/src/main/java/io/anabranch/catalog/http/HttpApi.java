@@ -1,5 +1,6 @@
 package io.anabranch.catalog.http;
 
+import com.google.common.primitives.Ints;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -104,12 +105,21 @@ public final class HttpApi implements AutoCloseable {
         Objects.requireNonNullElseGet(
             exchange.getRequestHeaders().getFirst(Endpoint.REQUEST_ID),
             () -> UUID.randomUUID().toString());
+    Integer attempt =
+        Ints.tryParse(
+            Objects.requireNonNullElse(
+                exchange.getRequestHeaders().getFirst(Endpoint.ATTEMPT), "0"));
+    if (attempt == null || attempt < 0) {
+      return ApiCall.Answer.of(
+          new Problem(Problem.Kind.BAD_REQUEST, Endpoint.ATTEMPT + " takes a number from 1"));
+    }
     var call =
         new ApiCall(
             exchange.getRequestMethod(),
             exchange.getRequestURI().getRawPath(),
             authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "",
             requestId,
+            attempt,
             new String(body, StandardCharsets.UTF_8));
     if (!permits.tryAcquire()) {
       return ApiCall.Answer.of(

@@ -20,6 +20,7 @@ import java.net.HttpURLConnection;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +67,15 @@ public final class ApiService {
     /** Answers, or throws {@link CallException.NotLeader} if the term is over. */
     public ApiCall.Answer answer(ApiCall call) {
       term.confirm();
-      return run(routes, term.state(), call);
+      return run(
+          term.state(),
+          call,
+          caller -> {
+            if (!call.method().equals(Endpoint.Method.GET.name())) {
+              caller.barEarlierAttempts(term);
+            }
+            return routes.answer(caller, call);
+          });
     }
   }
 
@@ -83,7 +92,9 @@ public final class ApiService {
 
   /** Answers the questions about health, which matter most when there is no leader. */
   public Optional<ApiCall.Answer> answerAlone(CatalogState local, ApiCall call) {
-    return leaderless.serves(call) ? Optional.of(run(leaderless, local, call)) : Optional.empty();
+    return leaderless.serves(call)
+        ? Optional.of(run(local, call, caller -> leaderless.answer(caller, call)))
+        : Optional.empty();
   }
 
   private static void addBranches(Routes routes, BranchCommands commands, BranchReports reports) {
@@ -161,10 +172,9 @@ public final class ApiService {
     routes.add(Endpoint.AUDIT, ADMINISTRATORS, (_, _, _) -> accounts.audit());
   }
 
-  private ApiCall.Answer run(Routes routes, CatalogState state, ApiCall call) {
+  private ApiCall.Answer run(CatalogState state, ApiCall call, Function<Caller, String> answer) {
     try {
-      return new ApiCall.Answer(
-          HttpURLConnection.HTTP_OK, routes.answer(authenticate(state, call), call));
+      return new ApiCall.Answer(HttpURLConnection.HTTP_OK, answer.apply(authenticate(state, call)));
     } catch (CallException.NotLeader deposed) {
       throw deposed;
     } catch (RuntimeException failure) {
@@ -200,6 +210,6 @@ public final class ApiService {
     Guards.requireName("request id", call.requestId());
     // A key that is used again for another command must not pass for a repeat of the first.
     String target = Hashing.crc32c().hashUnencodedChars(call.method() + call.path()).toString();
-    return new Caller(user, token, call.requestId() + "." + target, 0);
+    return new Caller(user, token, call.requestId() + "." + target, call.attempt(), 0);
   }
 }

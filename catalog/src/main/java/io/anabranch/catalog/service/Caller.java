@@ -15,7 +15,7 @@ import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 
 /** The authenticated user behind a request, and what tells that request from any other. */
-record Caller(User user, Token token, String requestId, long bodyHash) {
+record Caller(User user, Token token, String requestId, int attempt, long bodyHash) {
   String name() {
     return user.name();
   }
@@ -27,7 +27,25 @@ record Caller(User user, Token token, String requestId, long bodyHash) {
 
   Caller withBody(Object request) {
     long hash = Hashing.sha256().hashUnencodedChars(Json.write(request)).asLong();
-    return new Caller(user, token, requestId, hash);
+    return new Caller(user, token, requestId, attempt, hash);
+  }
+
+  /**
+   * Keeps the earlier copies of this request from running later, whatever becomes of this one. Its
+   * client has given them up, and they may still wait in a replica that is paused.
+   */
+  void barEarlierAttempts(Term term) {
+    if (attempt > 1) {
+      term.update(draft -> {
+        if (attempt > latestAttempt(draft.state())) {
+          draft.add(new Edit.PutAttempt(taskId(), attempt));
+        }
+      });
+    }
+  }
+
+  private int latestAttempt(CatalogState state) {
+    return state.attempts().getOrDefault(taskId(), 0);
   }
 
   /**
@@ -44,6 +62,9 @@ record Caller(User user, Token token, String requestId, long bodyHash) {
 
   /** Returns the subject of this request, if it has had its effect. */
   OptionalLong earlier(CatalogState state) {
+    if (attempt > 0 && attempt < latestAttempt(state)) {
+      throw Guards.refused("a later attempt of this request has been answered");
+    }
     Receipt receipt = state.receipts().get(taskId());
     if (receipt == null) {
       // A task may outlast its receipt.

@@ -36,7 +36,8 @@ public record CatalogState(
     SequencedMap<Long, AuditLog.Entry> audit,
     @Nullable SequencedMap<String, Switch> switchesByTask,
     @Nullable SequencedMap<Long, RevertWindow> revertWindows,
-    @Nullable SequencedMap<String, Receipt> requestReceipts) {
+    @Nullable SequencedMap<String, Receipt> requestReceipts,
+    @Nullable SequencedMap<String, Integer> requestAttempts) {
   public static final String PRODUCTION_NAME = "production";
   static final CatalogState EMPTY =
       new CatalogState(
@@ -48,6 +49,7 @@ public record CatalogState(
           empty(),
           empty(),
           0,
+          empty(),
           empty(),
           empty(),
           empty(),
@@ -79,6 +81,14 @@ public record CatalogState(
   /** Returns the receipts of the latest commands to the API. */
   public SequencedMap<String, Receipt> receipts() {
     return requestReceipts == null ? empty() : requestReceipts;
+  }
+
+  /**
+   * Returns the latest attempt of each request that was sent more than once. They are kept apart
+   * from the receipts, which a busy catalog turns over while a paused replica holds its copies.
+   */
+  public SequencedMap<String, Integer> attempts() {
+    return requestAttempts == null ? empty() : requestAttempts;
   }
 
   public Optional<Switch> findSwitch(Task task) {

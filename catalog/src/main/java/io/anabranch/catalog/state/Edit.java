@@ -68,6 +68,10 @@ public sealed interface Edit {
   @WireTag(0x7e4a13)
   record PutReceipt(Receipt receipt) implements Edit {}
 
+  /** Bars the copies of a request that were sent before this attempt. */
+  @WireTag(0x7e4a14)
+  record PutAttempt(String request, int attempt) implements Edit {}
+
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)
   record Audit(AuditLog.Entry entry) implements Edit {}

@@ -26,6 +26,7 @@ final class Replay {
   private SequencedMap<String, Switch> switches;
   private SequencedMap<Long, RevertWindow> windows;
   private SequencedMap<String, Receipt> receipts;
+  private SequencedMap<String, Integer> attempts;
   private long usersVersion;
   private SequencedMap<String, User> users;
   private SequencedMap<Long, AuditLog.Entry> audit;
@@ -40,6 +41,7 @@ final class Replay {
     switches = Objects.requireNonNullElse(from.switchesByTask(), CatalogState.empty());
     windows = from.windows();
     receipts = from.receipts();
+    attempts = from.attempts();
     usersVersion = from.usersVersion();
     users = from.users();
     audit = from.audit();
@@ -59,7 +61,8 @@ final class Replay {
         audit,
         switches,
         windows,
-        receipts);
+        receipts,
+        attempts);
   }
 
   void apply(Edit edit) {
@@ -91,6 +94,8 @@ final class Replay {
         switches = with(switches, task, put.change());
       }
       case Edit.RemoveSwitch _ -> {}
+      case Edit.PutAttempt(String request, int attempt) ->
+          attempts = bounded(with(attempts, request, attempt), KEPT_RESULTS, _ -> true);
       case Edit.PutReceipt(Receipt receipt) ->
           receipts = bounded(with(receipts, receipt.request(), receipt), KEPT_RESULTS, _ -> true);
       case Edit.PutUser(User user) -> {

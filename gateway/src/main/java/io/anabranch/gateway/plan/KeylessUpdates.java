@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;

@@ -100,6 +100,7 @@ final class Client {
             Endpoint.PREFIX + endpoint.path().replace("{name}", name),
             Cluster.adminToken(),
             "request" + ++requests,
+            0,
             Json.write(request));
     while (true) {
       Optional<ApiCall.Answer> answer =
