@@ -88,6 +88,22 @@ class MergeTest extends CatalogFixture {
   }
 
   @Test
+  void aMergedBranchDoesNotExpireForAnHour() {
+    Duration lifetime = Duration.ofSeconds(12);
+    admin.await(admin.createBranch("merged", false, lifetime), _ -> {});
+    admin.requestMerge("merged");
+    admin.approveMerge("merged", null);
+    catalog.merge("merged", false);
+    admin.await(admin.createBranch("younger", false, lifetime), _ -> {});
+
+    catalog.await(() ->
+        admin.branches().branches().stream().noneMatch(branch -> branch.name().equals("younger")));
+    assertThat(admin.mergeStatus("merged").state()).isEqualTo(State.MERGED);
+    catalog.clockError = Duration.ofHours(1);
+    catalog.await(() -> admin.branches().branches().isEmpty());
+  }
+
+  @Test
   void misfitsBlockAMergeUntilItIsAppliedAgainAndAbortedSwapsAreRetried() {
     catalog.approved("b", "ALTER TABLE t ALTER v SET NOT NULL");
     catalog.production.hasMisfit = true;

@@ -2,12 +2,14 @@ package io.anabranch.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.api.AuditLog;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import java.time.Duration;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +150,32 @@ class RevertWindowTest extends CatalogFixture {
     revert("b");
 
     assertThat(admin.schema("production").sql()).contains("third").doesNotContain("merged");
+  }
+
+  @Test
+  void applyingAgainChangesHowLongAMergeIsKeptOrIsRefused() {
+    merge("b", "ALTER TABLE t DROP v", null);
+    Instant first = Instant.parse(admin.mergeStatus("b").revertibleUntil());
+
+    assertThat(
+            Instant.parse(admin.applyMerge("b", false, Duration.ofMinutes(90)).revertibleUntil()))
+        .isEqualTo(first.plus(Duration.ofHours(1)));
+    admin.await(admin.finishMerge("b"), _ -> {});
+    assertProblem(Kind.REFUSED, "too late", () -> admin.applyMerge("b", false, Duration.ofDays(7)));
+  }
+
+  @Test
+  void onlyARevertThatHappensIsAudited() {
+    merge("b", "ALTER TABLE t DROP v", null);
+    catalog.production.hasMisfit = true;
+    assertProblem(Kind.REFUSED, "blocked", () -> revert("b"));
+    assertThat(admin.audit().entries()).noneMatch(entry -> entry.action().contains("revert"));
+
+    catalog.production.hasMisfit = false;
+    revert("b");
+    assertThat(admin.audit().entries())
+        .extracting(AuditLog.Entry::action)
+        .containsOnlyOnce("merge.revert");
   }
 
   private void approve(String branch, String ddl) {

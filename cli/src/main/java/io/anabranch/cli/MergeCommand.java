@@ -190,7 +190,11 @@ final class MergeCommand extends Subcommand {
       name = "wait",
       description = "Wait until a merge has no more to do. Exits as 'merge apply' does.")
   int await(@Parameters(paramLabel = "NAME") String branch) {
-    return report(settle(tool.client(), branch));
+    MergeStatus merge = settle(tool.client(), branch);
+    int code = report(merge);
+    boolean applied =
+        merge.state() != MergeStatus.State.REQUESTED && merge.state() != MergeStatus.State.APPROVED;
+    return applied ? code : ExitCode.REFUSED;
   }
 
   @Command(name = "status", description = "Show the branch's latest merge.")

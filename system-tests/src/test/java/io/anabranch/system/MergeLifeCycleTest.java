@@ -32,6 +32,7 @@ class MergeLifeCycleTest {
     approved(
         "unrelated", "ALTER TABLE queue ADD doubled bigint GENERATED ALWAYS AS (id * 2) STORED");
     cluster.execute("unrelated", "UPDATE queue SET n = -1 WHERE id = 1");
+    assertThat(state(refused("merge", "wait", "first"))).isEqualTo("approved");
     assertThat(state(cluster.ok("merge", "apply", "first", "--postpone-swap"))).isEqualTo("ready");
     cluster.ok("merge", "apply", "clashing", "--no-wait");
     assertThat(cluster.ok("merge", "apply", "unrelated", "--no-wait").get("waiting_for").toString())

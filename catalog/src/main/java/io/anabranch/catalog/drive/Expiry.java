@@ -12,6 +12,11 @@ import java.time.Instant;
 final class Expiry {
   static final String SYSTEM_USER = "(expiry)";
 
+  /**
+   * Whoever follows a merge finds it through its branch, which also holds the migrations to record.
+   */
+  private static final Duration AFTER_A_MERGE = Duration.ofHours(1);
+
   private final Term term;
   private final AgeCounter<DatabaseId> ages;
 
@@ -36,11 +41,21 @@ final class Expiry {
     Duration lifetime = Duration.between(branch.created().time(), expires);
     if (age.compareTo(lifetime) >= 0
         && expires.isBefore(draft.now())
-        && draft.state().latestMerge(branch.id()).filter(Merge::isUnderWay).isEmpty()) {
+        && draft
+            .state()
+            .latestMerge(branch.id())
+            .filter(merge -> needsBranch(merge, draft.now()))
+            .isEmpty()) {
       draft.drop("expire-" + branch.id().value(), branch, SYSTEM_USER);
       draft.audit(SYSTEM_USER, "branch.drop", branch.name(), "expired");
     } else if (AgeCounter.isWorthLogging(age, branch.age(), lifetime)) {
       draft.put(branch.withAge(age));
     }
+  }
+
+  private static boolean needsBranch(Merge merge, Instant now) {
+    Instant ended = merge.standing().ended();
+    return merge.signatures().applied() != null
+        && (ended == null || now.isBefore(ended.plus(AFTER_A_MERGE)));
   }
 }

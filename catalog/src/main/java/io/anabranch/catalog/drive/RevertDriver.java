@@ -73,6 +73,9 @@ final class RevertDriver implements SwitchDriver.Owner {
       return false;
     }
     if (plan == null) {
+      if (state.windows().containsKey(command.mergeId())) {
+        audit(draft);
+      }
       Keeping.close(draft, command.mergeId(), task.user());
       draft.end(task.done());
       return true;
@@ -161,6 +164,7 @@ final class RevertDriver implements SwitchDriver.Owner {
 
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
+    audit(draft);
     Keeping.close(draft, command.mergeId(), task.user());
     Keeping.swapped(draft, change.plan().change());
     if (command instanceof Task.RevertMerge) {
@@ -173,5 +177,21 @@ final class RevertDriver implements SwitchDriver.Owner {
           "production's schema is at version " + draft.state().production().current().version());
     }
     draft.end(task.done());
+  }
+
+  /**
+   * Records the command with its effect, since it may be refused until then. Expiry records its
+   * own.
+   */
+  private void audit(Draft draft) {
+    String branch = draft.state().merge(command.mergeId()).branchName();
+    if (command instanceof Task.RevertMerge revert) {
+      String detail =
+          String.join("; ", revert.fills())
+              + (revert.discardsNewData() ? " (discarding new data)" : "");
+      draft.audit(task.user(), "merge.revert", branch, detail.strip());
+    } else if (!task.user().equals(Expiry.SYSTEM_USER)) {
+      draft.audit(task.user(), "merge.finish", branch, "");
+    }
   }
 }

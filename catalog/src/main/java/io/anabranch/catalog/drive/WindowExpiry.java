@@ -52,10 +52,7 @@ final class WindowExpiry {
 
   /** Returns whether no other task works on the window or its tables. */
   private static boolean isFree(CatalogState state, RevertWindow window) {
-    return state.tasks().values().stream()
-            .noneMatch(task ->
-                task.command() instanceof Task.CloseWindow close
-                    && close.mergeId() == window.mergeId())
+    return !state.isClosing(window)
         && new ProductionQueue(state).mayPlan(finishing(window, 0), window.kept().change());
   }
 

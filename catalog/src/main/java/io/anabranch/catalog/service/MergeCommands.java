@@ -250,8 +250,11 @@ final class MergeCommands {
               term,
               draft -> {
                 Merge merge = target(draft.state(), name, request.id());
-                if (!isMerged(draft.state(), draft.state().branch(merge.branch()))) {
-                  apply(draft, caller, draft.state().branch(merge.branch()), request);
+                Branch branch = draft.state().branch(merge.branch());
+                if (isMerged(draft.state(), branch)) {
+                  RevertCommands.keep(draft, caller, merge, request.keepSeconds());
+                } else {
+                  apply(draft, caller, branch, request);
                 }
                 return merge.id();
               });
@@ -273,7 +276,7 @@ final class MergeCommands {
     if (!merge.isUnderWay()) {
       Approvals.requireCovered(draft.state(), merge, draft.state().diff(branch));
     }
-    RevertCommands.keep(draft, merge, request.keepSeconds());
+    RevertCommands.keep(draft, caller, merge, request.keepSeconds());
     if (merge.isUnderWay()) {
       // To apply a ready merge without postponing it is to swap it.
       boolean swaps = merge.state() != State.BLOCKED && !postponeSwap;

@@ -34,14 +34,18 @@ final class RevertCommands {
     this.term = leader.term();
   }
 
-  /** Sets for how long after its swap a merge that is being applied can be reverted. */
-  static void keep(Draft draft, Merge merge, @Nullable Long seconds) {
+  /** Sets for how long after its swap a merge can be reverted. */
+  static void keep(Draft draft, Caller caller, Merge merge, @Nullable Long seconds) {
     if (seconds != null && (seconds < 0 || seconds > LONGEST_KEEP.toSeconds())) {
       throw new ApiException(
           Kind.BAD_REQUEST, "a merge is kept for 0 seconds to " + LONGEST_KEEP.toDays() + " days");
     }
     RevertWindow window = draft.state().windows().get(merge.id());
-    if (!merge.isUnderWay()) {
+    if (merge.state() == State.MERGED) {
+      if (seconds != null) {
+        keepMerged(draft, caller, merge, Duration.ofSeconds(seconds));
+      }
+    } else if (!merge.isUnderWay()) {
       draft.put(
           RevertWindow.wanted(
               merge.id(), seconds == null ? DEFAULT_KEEP : Duration.ofSeconds(seconds)));
@@ -56,6 +60,22 @@ final class RevertCommands {
     }
   }
 
+  private static void keepMerged(Draft draft, Caller caller, Merge merge, Duration length) {
+    CatalogState state = draft.state();
+    RevertWindow window = state.windows().get(merge.id());
+    if (window == null || !window.isOpen() || state.isClosing(window)) {
+      if (length.isPositive() && !merge.proposal().changes().isEmpty()) {
+        throw Guards.refused(
+            "branch %s has been merged, and it is too late to keep that merge for a revert"
+                .formatted(merge.branchName()));
+      }
+    } else if (!window.length().equals(length)) {
+      requireSteward(caller, state, merge, "keep");
+      draft.put(window.withLength(length));
+      draft.audit(caller.name(), "merge.keep", merge.branchName(), length.toSeconds() + " s");
+    }
+  }
+
   /** Returns the id of the operation. */
   String revert(Caller caller, String name, Messages.Revert request) {
     List<String> fills = Objects.requireNonNullElse(request.fill(), List.of());
@@ -63,20 +83,17 @@ final class RevertCommands {
       throw new ApiException(
           Kind.BAD_REQUEST, "a revert takes at most " + MOST_FILLS + " fills, each a string");
     }
-    String detail =
-        String.join("; ", fills) + (request.discardNewData() ? " (discarding new data)" : "");
     return submit(
         caller,
         name,
         request.id(),
         "revert",
-        detail.strip(),
         merge -> new Task.RevertMerge(merge, fills, request.discardNewData()));
   }
 
   /** Returns the id of the operation. */
   String finish(Caller caller, String name, @Nullable Long id) {
-    return submit(caller, name, id, "finish", "", Task.FinishMerge::new);
+    return submit(caller, name, id, "finish", Task.FinishMerge::new);
   }
 
   private String submit(
@@ -84,7 +101,6 @@ final class RevertCommands {
       String name,
       @Nullable Long id,
       String verb,
-      String detail,
       LongFunction<Task.Command> command) {
     caller.once(
         term,
@@ -101,7 +117,7 @@ final class RevertCommands {
                   caller.name(),
                   command.apply(merge.id()),
                   false));
-          draft.audit(caller.name(), "merge." + verb, name, detail);
+
           return merge.id();
         });
     return caller.taskId();

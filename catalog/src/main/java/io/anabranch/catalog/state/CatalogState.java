@@ -91,6 +91,14 @@ public record CatalogState(
     return requestAttempts == null ? empty() : requestAttempts;
   }
 
+  /** Returns whether a revert or a finish of a window's merge is waiting or running. */
+  public boolean isClosing(RevertWindow window) {
+    return tasks.values().stream()
+        .anyMatch(task ->
+            task.command() instanceof Task.CloseWindow close
+                && close.mergeId() == window.mergeId());
+  }
+
   public Optional<Switch> findSwitch(Task task) {
     return Optional.ofNullable(switches().get(task.id()));
   }
