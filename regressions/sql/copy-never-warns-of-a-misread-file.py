@@ -4,7 +4,7 @@ Trigger: files as a spreadsheet saves them.
 Right: the error's hint, or a warning, names the cause. The gateway has those texts (copy/FileShape), and never sends them.
 The control loads a clean file, which must give no warning.
 
-Status: open
+Status: fixed
 """
 
 import io

@@ -3,7 +3,7 @@
 Trigger: with the timeout at 1 s, a COPY FROM STDIN in a transaction gets its rows from a source that pauses for 2 s.
 Right: as in PostgreSQL, the COPY is running, so it loads its 3 rows. The control leaves the pause out.
 
-Status: open
+Status: fixed
 """
 
 import time

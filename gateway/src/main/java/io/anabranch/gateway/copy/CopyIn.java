@@ -65,6 +65,22 @@ public final class CopyIn {
 
   private record Sent(RowBatch batch, Transaction.Running running) {}
 
+  /**
+   * An error in one line of the data. The column, if one is to blame, is as the client reads it.
+   */
+  private static final class BadLine extends RuntimeException {
+    private final SqlException error;
+    private final long line;
+    private final String column;
+
+    BadLine(SqlException error, long line, String column) {
+      super(error.getMessage(), error, false, false);
+      this.error = error;
+      this.line = line;
+      this.column = column;
+    }
+  }
+
   private final Session session;
   private final Copy.Options options;
   private final Table table;
@@ -120,8 +136,15 @@ public final class CopyIn {
         Execution execution = new Execution(session, slots, List.of())) {
       batchBytes = RowBatch.fullBytes(execution.shardCount());
       memory.reserve(HEAP_PER_BATCH_BYTE * batchBytes, "COPY");
-      load(records, defaults, execution, memory);
+      try {
+        load(records, defaults, execution, memory);
+      } catch (BadLine bad) {
+        throw new LocatedException(
+            records.explain(bad.error, bad.line),
+            "COPY " + table.name() + ", line " + bad.line + bad.column);
+      }
       records.drain();
+      records.warnings().forEach(session::warn);
       session.work().noteTablesUsed(plan.schemaVersion());
       return count;
     }
@@ -140,9 +163,9 @@ public final class CopyIn {
       RowBatch batch = new RowBatch(target, execution.shardCount());
       try {
         more = fill(batch, records, defaults, execution);
-      } catch (LocatedException e) {
+      } catch (BadLine e) {
         // The shards may refuse an earlier line, and the first bad line is the one to report.
-        if (e.error().state() != SqlState.QUERY_CANCELED) {
+        if (e.error.state() != SqlState.QUERY_CANCELED) {
           send(batch);
         }
         awaitSent();
@@ -183,7 +206,7 @@ public final class CopyIn {
       }
       return batch.bytes() >= batchBytes;
     } catch (SqlException e) {
-      throw located(e, records.line, "");
+      throw new BadLine(e, records.line, "");
     }
   }
 
@@ -217,7 +240,7 @@ public final class CopyIn {
                 record.start(field),
                 Math.min(SHOWN_CHARACTERS, record.end(field) - record.start(field)),
                 StandardCharsets.UTF_8);
-        throw located(
+        throw new BadLine(
             e,
             record.line,
             ", column "
@@ -249,15 +272,11 @@ public final class CopyIn {
       try (Result result = awaited.running().await()) {
         count += result.count();
       } catch (RejectedRowException e) {
-        throw located(e.error(), awaited.batch().origin(e.shard(), e.row()), "");
+        throw new BadLine(e.error(), awaited.batch().origin(e.shard(), e.row()), "");
       } catch (StaleSchemaException e) {
         send(awaited.batch());
       }
     }
-  }
-
-  private LocatedException located(SqlException error, long line, String column) {
-    return new LocatedException(error, "COPY " + table.name() + ", line " + line + column);
   }
 
   private List<String> names() {

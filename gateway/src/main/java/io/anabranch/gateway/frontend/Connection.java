@@ -226,23 +226,30 @@ final class Connection {
     try (Conversation conversation =
         new Conversation(session, listener.statements, input, output)) {
       conversation.ready();
-      Duration applied = Duration.ZERO;
       while (proceed(conversation.isIdle())) {
-        Message message = input.next();
+        Message message =
+            next(
+                session.work().status() == Work.Status.IDLE
+                    ? Duration.ZERO
+                    : session.settings().idleInTransactionTimeout());
         if (!proceed(false) || !conversation.answer(message)) {
           break;
         }
-        Duration idleLimit =
-            session.work().status() == Work.Status.IDLE
-                ? Duration.ZERO
-                : session.settings().idleInTransactionTimeout();
-        if (!idleLimit.equals(applied)) {
-          socket.setSoTimeout((int) idleLimit.toMillis());
-          applied = idleLimit;
-        }
       }
     }
+
     end(dismissal);
+  }
+
+  /** The limit ends with the wait, since a statement such as COPY reads further messages itself. */
+  private Message next(Duration idleLimit) throws IOException {
+    if (idleLimit.isZero()) {
+      return input.next();
+    }
+    socket.setSoTimeout((int) idleLimit.toMillis());
+    Message message = input.next();
+    socket.setSoTimeout(0);
+    return message;
   }
 
   private void end(@Nullable SqlException reason) {
