@@ -4,7 +4,7 @@ Trigger: one INSERT fills a column by DEFAULT gen_random_uuid(). The first two v
 Right: as in PostgreSQL, whose values come from a secure generator, they tell nothing of the others.
 The control runs the same on PostgreSQL.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, Postgres, expect, rows, run

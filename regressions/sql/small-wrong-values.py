@@ -2,7 +2,7 @@
 
 Trigger: small corners of type resolution and of functions. Right: PostgreSQL's rows, or 0A000. Each case is a statement and its control.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -122,6 +122,8 @@ public enum SqlState {
   UNDEFINED_OBJECT("42704"),
   @WireTag(0x2bae3e)
   DUPLICATE_OBJECT("42710"),
+  @WireTag(0x7d41c2)
+  DUPLICATE_ALIAS("42712"),
   @WireTag(0x5c2e9d)
   AMBIGUOUS_FUNCTION("42725"),
   @WireTag(0x38186f)
@@ -202,5 +204,10 @@ public enum SqlState {
 
   public String code() {
     return code;
+  }
+
+  /** Returns whether an expression raises it for the values, or the number of rows, that it met. */
+  public boolean blamesValues() {
+    return code.startsWith("21") || code.startsWith("22");
   }
 }

@@ -4,11 +4,11 @@ import com.google.common.base.Suppliers;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.IdleProcessors;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,7 +20,8 @@ public final class SystemScheduler implements Scheduler {
   /** Most offloaded work waits for the disk, so the pool is not sized by the processors. */
   private static final int OFFLOAD_THREADS = 48;
 
-  private static final RandomGenerator RANDOM = () -> ThreadLocalRandom.current().nextLong();
+  /** Seeds of backfills come from here, and must not follow from other values that are shown. */
+  private static final RandomGenerator RANDOM = new SecureRandom();
 
   private final BorrowedTime borrowed = new BorrowedTime(System.nanoTime());
   private final ScheduledThreadPoolExecutor timers = singleThread("timers");

@@ -49,6 +49,9 @@ class FunctionsMatchPostgresTest {
       text|varchar(5)|ab;l
       text|char(4)|ab;
       small|integer|-20;-2;0;1;3;20
+      base|numeric|2;100;1000;0.01;1.001;12345.678
+      exponent|numeric|2.5;0.5;-1.5;11;10000
+      float|float8|1e-5;1e20;0.5
       time|date|2024-02-29;1999-12-31;0044-03-15 BC;2021-01-03
       endless|date|infinity
       time|timestamp|2024-01-31 13:04:05.678;2024-03-10 02:30;2024-11-03 01:30;1969-12-31 23:59:59.999999
@@ -70,7 +73,7 @@ class FunctionsMatchPostgresTest {
       flags|text|g;i;gi
       encoding|text|hex;base64;escape
       key|unknown|a;b;0
-      path|unknown|{};{a};{a,b,-1};{2,0};{"cc"};{9};{a,z};{NULL};{a,null};{"NULL"};{a,}
+      path|unknown|{};{a};{a,b,-1};{2,0};{"cc"};{9};{a,z};{NULL};{a,null};{"NULL"};{a,};{+1};{" 2",+0};{+-1}
       literal|unknown|1; 12 ;-1.5e3;1e400;abc;;yes;NULL;2024-02-30;2024-02-03T04:05:06.1234567+05:30;Jan 8, 1999;2024-01-01 24:00:00;1/8/1999 4:05 pm;2020-01-01 +00;1.5 years 2 weeks ago;P1Y2M3DT4H;1 2:03;1-2;{"b":1, "a":[1e2], "b":2};{a;"\\u0000";a\\\\b\\001;\\x0;{A0EEBC999C0B4EF8BB6D6BB9BD380A11}
       """;
 
@@ -132,6 +135,7 @@ class FunctionsMatchPostgresTest {
         "<< >> : small small",
         "- @ : number",
         "^ : small small",
+        "^ : base exponent",
         "- : interval",
         "< = <> >= : text+key text+key",
         "< = : time+endless+interval time+endless+interval",
@@ -188,7 +192,9 @@ class FunctionsMatchPostgresTest {
         "jsonb_set : json path json",
         "jsonb_extract_path_text : json key key",
         "to_jsonb jsonb_build_array concat : number+text+time+interval+json+other",
-        "jsonb_build_object : text+small other"
+        "nullif : time time",
+        "quote_literal : number+time+other",
+        "jsonb_build_object : text+small+float other"
       })
   void functions(String names, String groups) {
     for (String name : names.split(" ")) {

@@ -165,7 +165,10 @@ final class Accumulators {
     Sum(Type input, Aggregate aggregate) {
       this.aggregate = aggregate;
       totalType = input.isInteger() ? Type.NUMERIC : aggregate.type();
-      total = TextFormat.parse(totalType, "0", Zone.UTC);
+      // Only a negative zero leaves every floating-point number as it is, itself included.
+      boolean negative =
+          aggregate.function() == Aggregate.Function.SUM && totalType.kind() != Kind.INTERVAL;
+      total = TextFormat.parse(totalType, negative ? "-0" : "0", Zone.UTC);
     }
 
     @Override

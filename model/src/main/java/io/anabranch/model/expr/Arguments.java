@@ -29,7 +29,14 @@ final class Arguments {
     return call.revision() != null;
   }
 
-  /** Returns the same for a stable function, which is stored only with its session's settings. */
+  boolean revisedAgain() {
+    return call.revision() != null && call.revision() >= Revisions.SECOND;
+  }
+
+  /**
+   * Returns whether corrections apply to a stable function, which is stored only with its session's
+   * settings.
+   */
   boolean sessionRevised() {
     return frame.environment.revision() != null;
   }
@@ -110,5 +117,9 @@ final class Arguments {
 
   RandomGenerator random() {
     return frame.random();
+  }
+
+  RandomGenerator secureRandom() {
+    return frame.secureRandom();
   }
 }

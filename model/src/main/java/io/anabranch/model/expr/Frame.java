@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Zone;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What expressions are evaluated against: a row, parameters and a session. For one thread. */
 public final class Frame {
+  private static final RandomGenerator SECURE = new SecureRandom();
+
   private final RowView view;
   private final List<? extends @Nullable Object> parameters;
   private @Nullable Environment zoned;
@@ -64,5 +67,10 @@ public final class Frame {
 
   RandomGenerator random() {
     return seeded != null ? seeded : ThreadLocalRandom.current();
+  }
+
+  /** Returns numbers that do not follow from earlier ones, as keys and tokens need. */
+  RandomGenerator secureRandom() {
+    return seeded != null ? seeded : SECURE;
   }
 }

@@ -12,6 +12,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.type.Values;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of values of any type, and those that draw random values. */
@@ -52,6 +53,21 @@ final class GeneralFunctions {
           }
           return true;
         });
+    // The gateway hands a shard the failure of a subquery in this way, as a SQLSTATE and a message.
+    library
+        .define("anabranch_unless_failed", BOOLEAN, TEXT, TEXT)
+        .calledOnNull()
+        .as(a -> {
+          if (a.nullable(0) != null) {
+            throw new SqlException(
+                Stream.of(SqlState.values())
+                    .filter(state -> state.blamesValues() && state.code().equals(a.text(0)))
+                    .findFirst()
+                    .orElse(SqlState.DATA_EXCEPTION),
+                String.valueOf(a.nullable(1)));
+          }
+          return true;
+        });
     library
         .define("random", DOUBLE)
         .volatility(Volatility.VOLATILE)
@@ -59,7 +75,7 @@ final class GeneralFunctions {
     library
         .define("gen_random_uuid", UUID)
         .volatility(Volatility.VOLATILE)
-        .as(a -> randomUuid(a.random()));
+        .as(a -> randomUuid(a.secureRandom()));
   }
 
   private static @Nullable Object extreme(Arguments a, int direction) {

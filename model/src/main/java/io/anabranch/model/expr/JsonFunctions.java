@@ -43,15 +43,27 @@ final class JsonFunctions {
         a ->
             a.json(0) instanceof Members
                 ? null
-                : child(new Array(elements(a.json(0))), a.printed(1)));
+                : child(new Array(elements(a.json(0))), a.printed(1), Ints::tryParse));
     defineGetter(
-        library.define("#>", JSONB, JSONB, TEXT).revised(JsonPaths.REVISED),
-        library.define("#>>", TEXT, JSONB, TEXT).revised(JsonPaths.REVISED),
-        a -> follow(a.json(0), JsonPaths.of(a)));
+        library
+            .define("#>", JSONB, JSONB, TEXT)
+            .revised(JsonPaths.REVISED)
+            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+        library
+            .define("#>>", TEXT, JSONB, TEXT)
+            .revised(JsonPaths.REVISED)
+            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+        a -> follow(a.json(0), JsonPaths.of(a), JsonPaths.indexes(a)));
     defineGetter(
-        library.define("jsonb_extract_path", JSONB, JSONB, TEXT, TEXT).variadic(),
-        library.define("jsonb_extract_path_text", TEXT, JSONB, TEXT, TEXT).variadic(),
-        a -> follow(a.json(0), a.notNull(1).mapToObj(a::text).toList()));
+        library
+            .define("jsonb_extract_path", JSONB, JSONB, TEXT, TEXT)
+            .variadic()
+            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+        library
+            .define("jsonb_extract_path_text", TEXT, JSONB, TEXT, TEXT)
+            .variadic()
+            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+        a -> follow(a.json(0), a.notNull(1).mapToObj(a::text).toList(), JsonPaths.indexes(a)));
     library.define("@>", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a.json(0), a.json(1)));
     library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a.json(1), a.json(0)));
     library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
@@ -71,19 +83,23 @@ final class JsonFunctions {
             edit(
                 array(a.json(0), "cannot delete by position from"),
                 List.of(a.printed(1)),
+                Ints::tryParse,
                 null,
                 false));
     library
         .define("#-", JSONB, JSONB, TEXT)
         .revised(JsonPaths.REVISED)
+        .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX)
         .as(a -> editAtPath(a, null, false));
     library
         .define("jsonb_set", JSONB, JSONB, TEXT, JSONB)
         .revised(JsonPaths.REVISED)
+        .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX)
         .as(a -> editAtPath(a, a.json(2), true));
     library
         .define("jsonb_set", JSONB, JSONB, TEXT, JSONB, BOOLEAN)
         .revised(JsonPaths.REVISED)
+        .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX)
         .as(a -> editAtPath(a, a.json(2), a.bool(3)));
     library.define("jsonb_typeof", TEXT, JSONB).as(a -> a.json(0).typeName());
     library
@@ -102,6 +118,9 @@ final class JsonFunctions {
         .variadic()
         .stable()
         .calledOnNull()
+        .revised(arguments ->
+            IntStream.range(0, arguments.size())
+                .anyMatch(i -> i % 2 == 0 && isFloat(arguments.get(i).type())))
         .as(JsonFunctions::buildObject);
   }
 
@@ -127,9 +146,10 @@ final class JsonFunctions {
     return value instanceof Array array ? array.elements() : List.of(value);
   }
 
-  private static @Nullable Json child(@Nullable Json value, String step) {
+  private static @Nullable Json child(
+      @Nullable Json value, String step, JsonPaths.Indexes indexes) {
     if (value instanceof Array(List<Json> elements)) {
-      Integer index = Ints.tryParse(step);
+      Integer index = indexes.read(step);
       return (index == null || index >= elements.size() || index < -elements.size())
           ? null
           : elements.get(Math.floorMod(index, elements.size()));
@@ -137,10 +157,11 @@ final class JsonFunctions {
     return value instanceof Members object ? object.members().get(step) : null;
   }
 
-  private static @Nullable Json follow(Json value, List<? extends @Nullable String> path) {
+  private static @Nullable Json follow(
+      Json value, List<? extends @Nullable String> path, JsonPaths.Indexes indexes) {
     Json found = value;
     for (String step : path) {
-      found = step == null ? null : child(found, step);
+      found = step == null ? null : child(found, step, indexes);
     }
     return found;
   }
@@ -194,7 +215,7 @@ final class JsonFunctions {
             array.elements().stream()
                 .filter(element -> !element.equals(new Json.Text(key)))
                 .toList())
-        : edit(value, List.of(key), null, false);
+        : edit(value, List.of(key), Ints::tryParse, null, false);
   }
 
   private static Json editAtPath(Arguments a, @Nullable Json replacement, boolean create) {
@@ -202,13 +223,14 @@ final class JsonFunctions {
     if (!create && a.json(0) instanceof Members object && object.members().isEmpty()) {
       return object;
     }
-    return edit(container(a.json(0)), path, replacement, create);
+    return edit(container(a.json(0)), path, JsonPaths.indexes(a), replacement, create);
   }
 
   /** Replaces what a path leads to, or removes it if the replacement is null. */
   private static Json edit(
       Json value,
       List<? extends @Nullable String> path,
+      JsonPaths.Indexes indexes,
       @Nullable Json replacement,
       boolean create) {
     if (path.isEmpty() || (!create && elements(value).isEmpty())) {
@@ -218,19 +240,19 @@ final class JsonFunctions {
     if (step == null) {
       throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "a path element is null");
     }
-    Integer index = Ints.tryParse(step);
+    Integer index = indexes.read(step);
     if (value instanceof Array && index == null) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
     }
-    Json old = child(value, step);
+    Json old = child(value, step, indexes);
     if (old == null && !(create && path.size() == 1)) {
       return value;
     }
     Json changed =
         (old == null || path.size() == 1)
             ? replacement
-            : edit(old, path.subList(1, path.size()), replacement, create);
+            : edit(old, path.subList(1, path.size()), indexes, replacement, create);
     if (value instanceof Members object) {
       Map<String, Json> members = new HashMap<>(object.members());
       members.compute(step, (_, _) -> changed);
@@ -293,10 +315,14 @@ final class JsonFunctions {
       if (a.nullable(i) instanceof Json && a.sessionRevised()) {
         throw invalid("key value must be scalar, not array, composite, or json");
       }
-      Json key = toJson(a, i);
+      Json key = a.revised() && isFloat(a.type(i)) ? new Json.Text(a.printed(i)) : toJson(a, i);
       members.put(key instanceof Json.Text text ? text.value() : key.toString(), toJson(a, i + 1));
     }
     return new Members(members);
+  }
+
+  private static boolean isFloat(Type type) {
+    return type.kind() == Type.Kind.REAL || type.kind() == Type.Kind.DOUBLE;
   }
 
   private static Json container(Json value) {

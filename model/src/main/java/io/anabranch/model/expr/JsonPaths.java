@@ -1,5 +1,6 @@
 package io.anabranch.model.expr;
 
+import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.ArrayLiterals;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,30 @@ final class JsonPaths {
   private static final Pattern ORIGINAL_ELEMENT =
       Pattern.compile("\\G\\s*+(?:\"((?:[^\"\\\\]|\\\\.)*+)\"\\s*+|([^\",{}\\\\]++))(?:,|$)");
 
+  private static final Pattern PADDING = Pattern.compile("\\s*+(?:\\+(?=\\d))?");
+  private static final Pattern PADDED_INDEX = Pattern.compile("\\+\\d|(?:^|\")\\s++-?\\d|\\\\");
+
+  /** Tells whether a step may be an index with a plus sign or spaces before it. */
+  static final Predicate<List<Expr>> MAY_PAD_AN_INDEX =
+      arguments ->
+          IntStream.range(1, arguments.size())
+              .filter(i -> arguments.get(i).type().isText())
+              .anyMatch(i ->
+                  Revisions.whenArgument(i, String.class, text -> PADDED_INDEX.matcher(text).find())
+                      .test(arguments));
+
+  /** Reads a step of a path as an index into an array. */
+  interface Indexes {
+    @Nullable Integer read(String step);
+  }
+
   private JsonPaths() {}
+
+  static Indexes indexes(Arguments a) {
+    return a.revisedAgain()
+        ? step -> Ints.tryParse(PADDING.matcher(step).replaceFirst(""))
+        : Ints::tryParse;
+  }
 
   static List<@Nullable String> of(Arguments a) {
     return a.revised() ? revised(a.text(1)) : original(a.text(1));

@@ -5,6 +5,7 @@ import io.anabranch.model.type.Type.Kind;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the overloads of functions. Several names, split by spaces, may share one. */
 final class Library {
@@ -23,6 +24,7 @@ final class Library {
     private boolean variadic;
     private boolean strict = true;
     private Predicate<List<Expr>> revised = _ -> false;
+    private Predicate<List<Expr>> revisedAgain = _ -> false;
 
     private Definition(String names, Kind result, List<Kind> parameters) {
       this.names = names;
@@ -55,6 +57,19 @@ final class Library {
       return this;
     }
 
+    /** Says for which arguments the code asks {@link Arguments#revisedAgain}. */
+    Definition revisedAgain(Predicate<List<Expr>> when) {
+      revisedAgain = when;
+      return this;
+    }
+
+    private @Nullable Integer revision(List<Expr> arguments) {
+      if (revisedAgain.test(arguments)) {
+        return Revisions.SECOND;
+      }
+      return revised.test(arguments) ? Revisions.CURRENT : null;
+    }
+
     void as(Signature.Body body) {
       add(new Signature.OnValues(body, strict));
     }
@@ -67,7 +82,8 @@ final class Library {
       for (String name : names.split(" ")) {
         signatures.put(
             name,
-            new Signature(name, parameters, variadic, result, volatility, revised, implementation));
+            new Signature(
+                name, parameters, variadic, result, volatility, this::revision, implementation));
       }
     }
   }

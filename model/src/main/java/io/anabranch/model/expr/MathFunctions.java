@@ -24,6 +24,9 @@ final class MathFunctions {
   /** The most whole digits of an inexact result. More would take seconds to compute. */
   private static final int MAX_WHOLE_DIGITS = 2600;
 
+  /** A whole power takes few multiplications, so it may have as many as any numeric. */
+  private static final int MAX_DIGITS_BY_SQUARING = 131_072;
+
   private MathFunctions() {}
 
   static void defineIn(Library library) {
@@ -73,7 +76,12 @@ final class MathFunctions {
     library.define("log", NUMERIC, NUMERIC, NUMERIC).as(a -> logarithm(a.numeric(0), a.numeric(1)));
     library
         .define("^ power pow", NUMERIC, NUMERIC, NUMERIC)
-        .as(a -> power(a.numeric(0), a.numeric(1)));
+        .revised(
+            Revisions.whenArgument(
+                1,
+                BigDecimal.class,
+                exponent -> !isWhole(exponent) || exponent.abs().compareTo(BigDecimal.TEN) > 0))
+        .as(a -> power(a.numeric(0), a.numeric(1), a.revised()));
   }
 
   private static double power(double base, double exponent) {
@@ -129,17 +137,24 @@ final class MathFunctions {
     return BigDecimalMath.log(number.abs(), MathContext.DECIMAL64).doubleValue();
   }
 
-  private static BigDecimal power(BigDecimal base, BigDecimal exponent) {
-    boolean whole = exponent.stripTrailingZeros().scale() <= 0;
+  private static boolean isWhole(BigDecimal number) {
+    return number.stripTrailingZeros().scale() <= 0;
+  }
+
+  private static BigDecimal power(BigDecimal base, BigDecimal exponent, boolean revised) {
+    boolean whole = isWhole(exponent);
     checkPower(base.signum(), exponent.signum(), whole);
     double digits =
         base.signum() == 0
             ? 0
-            : exponent.doubleValue() * roughLogarithm(base) * StrictMath.log10(Math.E);
+            : revised && !whole
+                ? estimatedDigits(base, exponent)
+                : exponent.doubleValue() * roughLogarithm(base) * StrictMath.log10(Math.E);
     int scale =
         whole ? Numerics.scaleFor(0, base) : Numerics.scaleFor((int) digits, base, exponent);
     return rounded(
         (int) digits,
+        revised && whole ? MAX_DIGITS_BY_SQUARING : MAX_WHOLE_DIGITS,
         scale,
         context ->
             digits < -MAX_WHOLE_DIGITS
@@ -147,15 +162,27 @@ final class MathFunctions {
                 : BigDecimalMath.pow(base, exponent, context));
   }
 
+  /** The result's scale follows from this estimate, so it is rounded as PostgreSQL's is. */
+  private static double estimatedDigits(BigDecimal base, BigDecimal exponent) {
+    int scale = Math.max(0, 8 - logarithmDigits(base));
+    BigDecimal logarithm =
+        BigDecimalMath.log(base, MathContext.DECIMAL64).setScale(scale, RoundingMode.HALF_UP);
+    return logarithm.multiply(exponent).setScale(scale, RoundingMode.HALF_UP).doubleValue()
+        * 0.434294481903252;
+  }
+
   private static BigDecimal inexact(
       int wholeDigits, Function<MathContext, BigDecimal> compute, BigDecimal... inputs) {
     return rounded(
-        wholeDigits, Numerics.scaleFor(Math.max(wholeDigits, -MAX_WHOLE_DIGITS), inputs), compute);
+        wholeDigits,
+        MAX_WHOLE_DIGITS,
+        Numerics.scaleFor(Math.max(wholeDigits, -MAX_WHOLE_DIGITS), inputs),
+        compute);
   }
 
   private static BigDecimal rounded(
-      int wholeDigits, int scale, Function<MathContext, BigDecimal> compute) {
-    if (wholeDigits > MAX_WHOLE_DIGITS) {
+      int wholeDigits, int mostDigits, int scale, Function<MathContext, BigDecimal> compute) {
+    if (wholeDigits > mostDigits) {
       throw Numerics.overflow();
     }
     return Numerics.round(

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Revisions {
   static final int CURRENT = 1;
 
+  /** For a call of a function that has had two corrections. It includes the first. */
+  static final int SECOND = 2;
+
   private Revisions() {}
 
   /** A correction matters unless an argument is a constant for which it is known not to. */

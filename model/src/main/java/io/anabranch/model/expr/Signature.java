@@ -2,8 +2,8 @@ package io.anabranch.model.expr;
 
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters the kinds that it takes; UNKNOWN stands for any
  * @param variadic whether the last parameter repeats
- * @param revised whether a call with these arguments needs a revision; see {@link Revisions}
+ * @param revision gives the revision that a call with these arguments needs, if any; see {@link
+ *     Revisions}
  */
 record Signature(
     String name,
@@ -19,7 +20,7 @@ record Signature(
     boolean variadic,
     Kind result,
     Volatility volatility,
-    Predicate<List<Expr>> revised,
+    Function<List<Expr>, @Nullable Integer> revision,
     Implementation implementation) {
   /** How a result is computed. */
   sealed interface Implementation {}

@@ -88,6 +88,10 @@ public final class Typing {
       Compare equal = compare(Comparison.EQUAL, arguments.get(0), arguments.get(1));
       Expr result = new Call(equal.left().type(), name, List.of(equal.left(), equal.right()));
       Kind given = arguments.getFirst().type().kind();
+      // Converting back would not undo a local time that the clocks skip.
+      if ((given == Kind.DATE || given == Kind.TIMESTAMP) && result.type().kind() != given) {
+        return caseOf(List.of(new When(equal, Exprs.NULL)), arguments.getFirst());
+      }
       return given == Kind.REAL
           ? toKind(result, given)
           : result.type().kind() == Kind.VARCHAR ? toKind(result, Kind.TEXT) : result;
@@ -95,6 +99,11 @@ public final class Typing {
     if ((name.equals("greatest") || name.equals("least")) && !arguments.isEmpty()) {
       Type type = commonType(arguments, name.toUpperCase(Locale.ROOT));
       return new Call(type, name, coerceAll(arguments, type));
+    }
+    if (name.equals("quote_literal") && arguments.size() == 1) {
+      return call(
+          Functions.best(name, List.of(Kind.TEXT), false).getFirst(),
+          List.of(cast(arguments.getFirst(), Type.TEXT)));
     }
     if (ENUM_FUNCTIONS.contains(name)) {
       throw SqlException.unsupported(name);
@@ -116,7 +125,7 @@ public final class Typing {
         Type.of(signature.result()),
         signature.name(),
         List.copyOf(coerced),
-        signature.revised().test(coerced) ? Revisions.CURRENT : null);
+        signature.revision().apply(coerced));
   }
 
   /** Compares two values. Integers of any width, and text with varchar, compare without a cast. */
@@ -195,7 +204,6 @@ public final class Typing {
     if (candidates.size() == 1
         || constants.size() == candidates.size()
         || kinds.size() <= 1
-        || isUnknown(operand)
         || COMPARED_EXACTLY.stream().anyMatch(alike -> alike.containsAll(kinds))) {
       return inOneType(operand, candidates);
     }
