@@ -3,7 +3,7 @@
 Trigger: an advisory lock or setval in a query of a user's table that finds no row.
 Right: no lock is held afterwards and the counter has not moved (or 0A000). The control makes the same calls without a table.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

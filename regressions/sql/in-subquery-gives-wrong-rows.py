@@ -5,7 +5,7 @@ date and timestamp, real and double precision; (2) `column NOT IN ((subquery))`,
 without rows.
 Right: PostgreSQL's rows, or 0A000. The control casts the subquery's column, and gives the doubled subquery one row.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

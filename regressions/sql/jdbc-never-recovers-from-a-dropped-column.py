@@ -5,7 +5,7 @@ prepareStatement anew for each insert. A merge drops a column that the applicati
 Right: as on PostgreSQL, the driver prepares the statement again, and inserts go on (one failure would be within the promise).
 The control leaves the merge out.
 
-Status: open
+Status: fixed
 """
 
 import glob

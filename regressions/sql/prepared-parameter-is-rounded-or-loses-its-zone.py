@@ -5,7 +5,7 @@ statements, and is told those types. The merge is reverted. (A merge that narrow
 Right: what PostgreSQL does after the same ALTER: a parameter is still read as its described type. A clean refusal (22003 or
 0A000) would do too. The control leaves the revert out.
 
-Status: open
+Status: fixed
 """
 
 import ctypes

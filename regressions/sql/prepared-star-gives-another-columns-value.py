@@ -4,7 +4,7 @@ Trigger: a statement with `*` and further columns is prepared, and a merge adds 
 Right: "returns the columns that it had, under their old names" (docs/clients.md), or 0A000 as in PostgreSQL.
 The control prepares and runs the same statements without the merge.
 
-Status: open
+Status: fixed
 """
 
 import ctypes

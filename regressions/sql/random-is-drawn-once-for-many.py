@@ -6,7 +6,7 @@ before `<> ALL (...)`, which is drawn again for each element.
 Right: what PostgreSQL gives (the odds of a false alarm are below 1e-40), or 0A000.
 The control writes each query in a form that avoids the trigger.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

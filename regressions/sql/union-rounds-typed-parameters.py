@@ -4,7 +4,7 @@ Trigger: a part's column is a bare parameter whose type the client declared, as 
 generate_series takes such a parameter for untyped too.
 Right: PostgreSQL's rows, or 0A000. The control also writes each parameter's type into the text, as `$1::numeric`.
 
-Status: open
+Status: fixed
 """
 
 import ctypes

@@ -3,7 +3,7 @@
 Trigger: such a construct over a WITH query, a subquery in FROM or constants, where the gateway computes it itself.
 Right: PostgreSQL's rows, or 0A000. Each case is a statement and its control.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -2,7 +2,7 @@
 
 Trigger: ordinary statements that fail with another SQLSTATE. Right: PostgreSQL's rows, or 0A000. Each case is a statement and its control.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -4,7 +4,7 @@ Trigger: a WITH query that makes several rows of each input row (generate_series
 WITH queries) is read by the outer query and also by a subquery. Nothing is random.
 Right: PostgreSQL's rows, or 0A000. The control puts a copy of the WITH query, under another name, in the subquery.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -4,7 +4,7 @@ Trigger: a WITH query is named twice, and it is not repeatable: it calls gen_ran
 Right: it runs once, so that every mention sees the same rows (a refusal with 0A000 would also do).
 The control uses WITH queries that give the same rows at every run.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,11 @@ public final class Execution implements AutoCloseable {
       remembered.put(key, known);
     }
     return type.cast(known);
+  }
+
+  /** Removes, and returns, what {@link #once} has computed for the key. */
+  public <T> Optional<T> forget(Object key, Class<T> type) {
+    return Optional.ofNullable(remembered == null ? null : type.cast(remembered.remove(key)));
   }
 
   /**

@@ -2,14 +2,18 @@ package io.anabranch.gateway.exec;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,7 @@ public final class Slots {
 
   private final List<@Nullable Computation> computations;
   private final Map<Expr.Parameter, CatalogType> catalogTypes = new HashMap<>();
+  private final Set<Expr> effects = new HashSet<>();
   private final int parameterCount;
 
   public Slots(int parameterCount) {
@@ -44,6 +49,31 @@ public final class Slots {
 
   public Expr.Parameter computed(Type type, Computation computation) {
     return add(type, computation);
+  }
+
+  /** Notes that reading a new slot changes something, as taking a lock does, and returns it. */
+  public Expr.Parameter withEffect(Expr.Parameter slot) {
+    effects.add(slot);
+    return slot;
+  }
+
+  public boolean hasEffect(Expr expr) {
+    return !effects.isEmpty()
+        && Exprs.walk(expr)
+            .anyMatch(part -> part instanceof Expr.Parameter && effects.contains(part));
+  }
+
+  /** Refuses an effect in what a shard computes for each row, since it would happen just once. */
+  public void requireNoEffect(Expr expr) {
+    if (hasEffect(expr)) {
+      throw SqlException.unsupported(
+          "a function that has an effect, for each row that a table groups or writes,");
+    }
+  }
+
+  /** Returns whether it matters how often the expression is evaluated. */
+  public boolean isVolatile(Expr expr) {
+    return Exprs.volatility(expr) == Volatility.VOLATILE || hasEffect(expr);
   }
 
   /** Notes that a new slot holds the text of such a type, if one is given, and returns the slot. */

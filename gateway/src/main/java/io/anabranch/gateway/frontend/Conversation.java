@@ -268,7 +268,7 @@ final class Conversation implements AutoCloseable {
     Portal portal =
         new Portal(
             statement,
-            new SentParameters(parameters, parameterFormats, statement.parameterTypes, session),
+            new SentParameters(parameters, parameterFormats, statement, session),
             resultFormats);
     objects.add(name, portal, work.savepointCount());
     if (statement.shared == null || !statement.shared.isPlanned()) {

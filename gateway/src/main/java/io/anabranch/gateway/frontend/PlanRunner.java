@@ -55,9 +55,10 @@ final class PlanRunner {
   private Portal.Started tryToStart(
       Portal portal, SharedStatement statement, boolean alone, long startNanos) {
     for (int tries = 1; ; tries++) {
-      Planned plan = statement.plan(session);
+      SharedStatement typed = portal.typedStatement(session);
+      Planned plan = typed.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
-        plan = statement.planFor(portal.parameters.arrayLengths(plan), session);
+        plan = typed.planFor(portal.parameters.arrayLengths(plan), session);
       }
       int mark = work.mark();
       try {
@@ -121,11 +122,11 @@ final class PlanRunner {
       RowSource rows = outcome.rows();
       if (reshaped) {
         rows =
-            rows.map(
-                Reshaper.of(
-                    Objects.requireNonNull(plan.columns()),
-                    Objects.requireNonNull(columns),
-                    execution.environment()));
+            portal.statement.reshaper.reshape(
+                rows,
+                Objects.requireNonNull(plan.columns()),
+                Objects.requireNonNull(columns),
+                execution);
       }
       if (!plan.writes()) {
         rows =

@@ -3,7 +3,10 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.session.Session;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,26 @@ final class Portal implements AutoCloseable {
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+  }
+
+  /**
+   * Returns the statement with the parameter types that the client went by, where the present
+   * schema would infer others. If it cannot be planned with those, the values are converted
+   * instead.
+   */
+  SharedStatement typedStatement(Session session) {
+    SharedStatement shared = Objects.requireNonNull(statement.shared);
+    if (!parameters.anyTyped()) {
+      return shared;
+    }
+    Optional<SharedStatement> kept =
+        parameters.typesToKeep(shared.plan(session), shared.declaredTypes()).map(shared::withTypes);
+    try {
+      kept.ifPresent(retyped -> retyped.planOn(session.schema(), session));
+      return kept.orElse(shared);
+    } catch (SqlException _) {
+      return shared;
+    }
   }
 
   State state() {

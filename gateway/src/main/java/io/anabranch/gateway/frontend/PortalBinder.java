@@ -19,7 +19,7 @@ final class PortalBinder {
 
   /** Checks the parameters and the formats against the statement's plan. */
   void check(Portal portal, SharedStatement statement) {
-    Planned plan = statement.plan(session);
+    Planned plan = portal.typedStatement(session).plan(session);
     try {
       check(portal, statement, plan);
     } catch (SqlException e) {
@@ -28,7 +28,7 @@ final class PortalBinder {
           || session.database().refreshSchema().version() <= plan.schemaVersion()) {
         throw e;
       }
-      check(portal, statement, statement.plan(session));
+      check(portal, statement, portal.typedStatement(session).plan(session));
     }
   }
 

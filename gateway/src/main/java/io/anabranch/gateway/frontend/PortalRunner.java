@@ -159,8 +159,10 @@ final class PortalRunner {
     }
     String tag = started.outcome().tag(0);
     if (started.columns() != null) {
+      // A client that never asks for the columns goes by those of its first rows.
+      List<ResultColumn> kept = portal.statement.describe(started.columns());
       if (description != Description.NONE) {
-        describe(portal.statement.describe(started.columns()), portal.resultFormats);
+        describe(kept, portal.resultFormats);
       }
       long sent =
           portal.state() == Portal.State.FINISHED

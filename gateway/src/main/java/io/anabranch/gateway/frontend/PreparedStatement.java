@@ -18,6 +18,8 @@ final class PreparedStatement {
   /** The types that the client named itself, with null for the others. */
   final List<@Nullable ParameterType> declared;
 
+  final Reshaper reshaper = new Reshaper();
+
   private boolean parametersDescribed;
   private @Nullable List<ResultColumn> described;
 
@@ -33,6 +35,10 @@ final class PreparedStatement {
   /** Returns the columns that the client expects, which are these if it has been told of none. */
   List<ResultColumn> expected(List<ResultColumn> planned) {
     return described == null ? planned : described;
+  }
+
+  boolean areParametersDescribed() {
+    return parametersDescribed;
   }
 
   List<ParameterType> describeParameters(List<ParameterType> planned) {

@@ -2,126 +2,108 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.model.expr.Environment;
-import io.anabranch.model.expr.Evaluator;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Frame;
-import io.anabranch.model.expr.Typing;
-import io.anabranch.model.type.Casts;
+import io.anabranch.gateway.exec.RowOrder;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.exec.Sorter;
+import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.type.Type;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the rows of a statement that was planned again into the columns that were described before.
+ * Each prepared statement has its own.
  */
 final class Reshaper {
-  /** Makes one described column, if the value survives the way there and back. */
-  private record Conversion(ResultColumn column, Evaluator value, Evaluator isExact) {
-    @Nullable Object apply(Frame frame) {
-      try {
-        if (isExact.test(frame)) {
-          return value.evaluate(frame);
-        }
-      } catch (SqlException e) {
-        throw noLongerFits(column, e.getMessage());
-      }
-      throw noLongerFits(column, "It would be rounded or cut.");
-    }
-  }
+  private record Source(ResultColumn column, int position, ExactConversion conversion) {}
 
-  private Reshaper() {}
+  /**
+   * Drivers prepare nothing again for the error that a value does not fit, and would get it for
+   * ever. So the next such value gives the error that they do know.
+   */
+  private boolean reportedMisfit;
 
   /** An enum is sent as its text, and the version that was described may lack a newer value. */
   static List<ResultColumn> withEnumsAsText(List<ResultColumn> described) {
     return described.stream()
         .map(column ->
             column.type().isEnum()
-                ? new ResultColumn(column.name(), Type.TEXT, column.origin(), null)
+                ? new ResultColumn(column.name(), Type.TEXT, column.origin(), null, column.place())
                 : column)
         .toList();
   }
 
-  static UnaryOperator<List<Object>> of(
-      List<ResultColumn> now, List<ResultColumn> described, Environment environment) {
-    List<Conversion> conversions =
-        IntStream.range(0, described.size())
-            .mapToObj(i -> {
-              int source = find(now, described.get(i), i);
-              return conversion(
-                  new Expr.Parameter(now.get(source).type(), source), described.get(i));
+  RowSource reshape(
+      RowSource rows, List<ResultColumn> now, List<ResultColumn> described, Execution execution) {
+    List<Source> sources =
+        described.stream()
+            .map(column -> {
+              int position = find(now, column, described);
+              return new Source(
+                  column, position, ExactConversion.of(now.get(position).type(), column.type()));
             })
             .toList();
-    return row -> {
-      Frame frame = new Frame(Formula.NO_ROW, row, environment);
-      Object[] reshaped = new Object[conversions.size()];
-      Arrays.setAll(reshaped, i -> conversions.get(i).apply(frame));
-      return Arrays.asList(reshaped);
-    };
+    // A driver runs the statement again after that error, so no row may have gone out before it.
+    boolean buffered = reportedMisfit;
+    RowSource reshaped =
+        rows.map(row -> {
+          Object[] values = new Object[sources.size()];
+          Arrays.setAll(values, i -> convert(sources.get(i), row, execution, buffered));
+          return Arrays.asList(values);
+        });
+    return buffered
+        ? Sorter.sort(
+            execution, reshaped, ResultColumn.types(described), RowOrder.NONE, Long.MAX_VALUE)
+        : reshaped;
   }
 
-  /** A length or scale is no part of how a client reads a value, so it is not enforced. */
-  private static Conversion conversion(Expr value, ResultColumn wanted) {
-    Type type = wanted.type().unlimited();
-    boolean sameKind = value.type().kind() == type.kind();
-    Expr converted = sameKind ? value : cast(value, type);
-    Expr exact =
-        sameKind || type.isText()
-            ? Exprs.TRUE
-            : new Expr.Not(
-                Typing.compare(
-                    Expr.Comparison.DISTINCT, cast(converted, value.type().unlimited()), value));
-    return new Conversion(
-        wanted,
-        Evaluator.compile(converted, Formula.NO_ROW),
-        Evaluator.compile(exact, Formula.NO_ROW));
-  }
-
-  private static Expr cast(Expr value, Type type) {
-    return Typing.cast(
-        Casts.allowed(value.type().kind(), type.kind(), Casts.Context.EXPLICIT)
-            ? value
-            : Typing.cast(value, Type.TEXT),
-        type);
-  }
-
-  private static int find(List<ResultColumn> now, ResultColumn wanted, int position) {
-    if (position < now.size() && now.get(position).name().equals(wanted.name())) {
-      return position;
+  private @Nullable Object convert(
+      Source source, List<Object> row, Execution execution, boolean giveUp) {
+    try {
+      return source.conversion().apply(row.get(source.position()), execution.environment());
+    } catch (SqlException e) {
+      reportedMisfit = !giveUp;
+      String problem =
+          "value of column \"%s\" no longer fits type %s, as which this statement was described"
+              .formatted(source.column().name(), source.column().type().sqlName());
+      throw giveUp
+          ? OutdatedStatement.error("A " + problem + ".")
+          : new SqlException(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+              "a " + problem,
+              e.getMessage(),
+              "The schema has changed. Prepare the statement again.");
     }
+  }
+
+  /** A table's column that is gone gives way only to a new one of its name, under the same star. */
+  private static int find(
+      List<ResultColumn> now, ResultColumn wanted, List<ResultColumn> described) {
     return IntStream.concat(
-            IntStream.range(0, now.size()).filter(i -> now.get(i).name().equals(wanted.name())),
+            IntStream.range(0, now.size()).filter(i -> isSame(now.get(i), wanted)),
             IntStream.range(0, now.size())
-                .filter(i -> sameColumn(now.get(i).origin(), wanted.origin())))
+                .filter(i ->
+                    takesPlaceOf(now.get(i), wanted)
+                        && described.stream().noneMatch(other -> isSame(now.get(i), other))))
         .findFirst()
-        .orElseThrow(() ->
-            new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "cached plan must not change result type",
-                "Column \"" + wanted.name() + "\" was dropped.",
-                "Prepare the statement again."));
+        .orElseThrow(
+            () -> OutdatedStatement.error("Column \"" + wanted.name() + "\" was dropped."));
   }
 
-  private static boolean sameColumn(
-      ResultColumn.@Nullable Origin left, ResultColumn.@Nullable Origin right) {
-    return left != null && right != null && left.column().equals(right.column());
+  private static boolean isSame(ResultColumn column, ResultColumn other) {
+    return Objects.equals(column.place(), other.place())
+        && (column.place() != null || column.name().equals(other.name()));
   }
 
-  private static SqlException noLongerFits(ResultColumn column, String reason) {
-    return new SqlException(
-        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-        "a value of column \""
-            + column.name()
-            + "\" no longer fits type "
-            + column.type().sqlName()
-            + ", as which this statement was described",
-        reason,
-        "The schema has changed. Prepare the statement again.");
+  private static boolean takesPlaceOf(ResultColumn column, ResultColumn gone) {
+    return column.name().equals(gone.name())
+        && column.place() != null
+        && gone.place() != null
+        && column.place().items().getFirst().equals(gone.place().items().getFirst());
   }
 }

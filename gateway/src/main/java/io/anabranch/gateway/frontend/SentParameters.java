@@ -1,12 +1,11 @@
 package io.anabranch.gateway.frontend;
 
 import com.google.common.collect.Maps;
+import io.anabranch.base.SqlException;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
+import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.expr.Environment;
-import io.anabranch.model.expr.Evaluator;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,7 @@ final class SentParameters {
   private final List<byte @Nullable []> encoded;
   private final Formats formats;
   private final List<ParameterType> sentTypes;
+  private final boolean described;
   private final Zone zone;
   private final Environment environment;
   private @Nullable Map<Integer, SentArray> arrays;
@@ -38,13 +39,34 @@ final class SentParameters {
   SentParameters(
       List<byte @Nullable []> encoded,
       Formats formats,
-      List<ParameterType> sentTypes,
+      PreparedStatement statement,
       Session session) {
     this.encoded = encoded;
     this.formats = formats;
-    this.sentTypes = sentTypes;
+    this.sentTypes = statement.parameterTypes;
+    this.described = statement.areParametersDescribed();
     this.zone = session.settings().zone();
     this.environment = session.work().environment();
+  }
+
+  /** Returns whether the client may have gone by a type that it did not name itself. */
+  boolean anyTyped() {
+    return !encoded.isEmpty() && (described || formats.codes().contains(true));
+  }
+
+  /**
+   * Returns the types to declare, if the plan would read a value as another than the client meant.
+   */
+  Optional<List<@Nullable Type>> typesToKeep(Planned plan, List<@Nullable Type> declared) {
+    List<@Nullable Type> types = null;
+    for (int i = 0; i < encoded.size(); i++) {
+      Type sent = sentTypes.get(i).element();
+      if (!sent.equals(plan.parameterTypes().get(i)) && isMeantAsSent(plan, i)) {
+        types = types == null ? new ArrayList<>(declared) : types;
+        types.set(i, sent);
+      }
+    }
+    return Optional.ofNullable(types);
   }
 
   /** Reads the parameters as the types that the plan wants. */
@@ -109,20 +131,64 @@ final class SentParameters {
     return arrays;
   }
 
+  private boolean isMeantAsSent(Planned plan, int parameter) {
+    SentArray array = arrays(plan).get(parameter);
+    return array == null
+        ? isMeantAsSent(encoded.get(parameter), formats.isBinary(parameter), parameter)
+        : array.elements().stream()
+            .allMatch(element -> isMeantAsSent(element, array.binary(), parameter));
+  }
+
+  /**
+   * A text has the type that the client was told, unless it is no value of that type, as a large
+   * number for a column that has been widened since. An enum has no meaning beside its text.
+   */
+  private boolean isMeantAsSent(byte @Nullable [] raw, boolean binary, int parameter) {
+    if (sentTypes.get(parameter).element().isEnum() || !(binary || described)) {
+      return false;
+    }
+    try {
+      var _ = asSent(raw, binary, parameter);
+      return true;
+    } catch (SqlException _) {
+      return binary;
+    }
+  }
+
+  private @Nullable Object asSent(byte @Nullable [] raw, boolean binary, int parameter) {
+    Type sent = sentTypes.get(parameter).element();
+    return raw == null
+        ? null
+        : binary && !sent.isEnum() ? BinaryFormat.parse(sent, raw) : parse(sent, raw);
+  }
+
+  private Object parse(Type type, byte[] text) {
+    return TextFormat.parse(type, Texts.fromUtf8(text, 0, text.length), zone);
+  }
+
   private @Nullable Object decode(
       byte @Nullable [] raw, boolean binary, int parameter, Type wanted) {
     if (raw == null) {
       return null;
     }
-    // The binary form of an enum is its text.
-    if (!binary || sentTypes.get(parameter).element().isEnum()) {
-      return TextFormat.parse(wanted, Texts.fromUtf8(raw, 0, raw.length), zone);
+    if (!binary && !described) {
+      return parse(wanted, raw);
     }
     Type sent = sentTypes.get(parameter).element();
-    Object value = BinaryFormat.parse(sent, raw);
-    return sent.equals(wanted)
-        ? value
-        : Evaluator.constant(
-            Typing.cast(Exprs.constant(sent, value), wanted), List.of(), environment);
+    if (sent.equals(wanted)) {
+      return asSent(raw, binary, parameter);
+    }
+    // The binary form of a text or an enum is its text.
+    if (sent.isText() || !isMeantAsSent(raw, binary, parameter)) {
+      return parse(wanted, raw);
+    }
+    Object value = asSent(raw, binary, parameter);
+    try {
+      return ExactConversion.of(sent, wanted).apply(value, environment);
+    } catch (SqlException _) {
+      throw OutdatedStatement.error(
+          "Parameter $%d was described as %s, and its value is no %s."
+              .formatted(parameter + 1, sent.sqlName(), wanted.sqlName()));
+    }
   }
 }

@@ -36,6 +36,7 @@ final class SharedStatement {
   private final List<@Nullable Type> declaredTypes;
   private volatile @Nullable Planned planned;
   private volatile @Nullable Sized sized;
+  private volatile @Nullable SharedStatement retyped;
 
   /** A null type, or one that is left out, is inferred. */
   SharedStatement(Parsed parsed, List<@Nullable Type> declaredTypes) {
@@ -56,6 +57,16 @@ final class SharedStatement {
 
   List<@Nullable Type> declaredTypes() {
     return declaredTypes;
+  }
+
+  /** Returns the same statement with other declared types. The last one is kept. */
+  SharedStatement withTypes(List<@Nullable Type> types) {
+    SharedStatement known = retyped;
+    if (known == null || !known.declaredTypes.equals(types)) {
+      known = new SharedStatement(parsed, types);
+      retyped = known;
+    }
+    return known;
   }
 
   /**

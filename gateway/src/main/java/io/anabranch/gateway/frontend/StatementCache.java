@@ -67,10 +67,9 @@ public final class StatementCache {
 
   private static Portal textPortal(
       SharedStatement statement, List<byte @Nullable []> parameters, Session session) {
+    var prepared = new PreparedStatement(statement, List.of(), List.of());
     return new Portal(
-        new PreparedStatement(statement, List.of(), List.of()),
-        new SentParameters(parameters, Formats.TEXT, List.of(), session),
-        Formats.TEXT);
+        prepared, new SentParameters(parameters, Formats.TEXT, prepared, session), Formats.TEXT);
   }
 
   @Nullable SharedStatement find(

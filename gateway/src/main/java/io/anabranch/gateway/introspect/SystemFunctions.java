@@ -47,6 +47,9 @@ public final class SystemFunctions {
               "json_.*|jsonb_(object_)?agg|(row_)?to_json",
               ".*to_ts(vector|query)|ts_.*"));
 
+  private static final Pattern WITH_EFFECT =
+      Pattern.compile("pg_(try_)?advisory_.*|setval|set_config|pg_sleep");
+
   static {
     defineSessionFunctions();
     defineLockFunctions();
@@ -62,6 +65,11 @@ public final class SystemFunctions {
       throw SqlException.unsupported("function " + name);
     }
     return Optional.ofNullable(FUNCTIONS.get(name));
+  }
+
+  /** Returns whether a call changes something, so that it must be made as often as is written. */
+  public static boolean hasEffect(String name) {
+    return WITH_EFFECT.matcher(name).matches();
   }
 
   private static void defineSessionFunctions() {

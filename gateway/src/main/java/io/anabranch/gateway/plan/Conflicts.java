@@ -9,35 +9,37 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Write;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bound ON CONFLICT clause, or the lack of one.
  *
- * @param arbiter the unique key whose conflicts are handled, or null for all
+ * @param arbiters the unique keys whose conflicts are handled, or none for all
  * @param excluded the registers that stand for the row that was not inserted
  */
 record Conflicts(
     boolean handled,
-    @Nullable IndexId arbiter,
+    List<IndexId> arbiters,
     List<Operation.Assignment> assignments,
     @Nullable Expr condition,
     List<Expr.Parameter> excluded) {
   static Conflicts plan(Planning planning, Table table, Write.Insert insert) {
     Write.OnConflict clause = insert.onConflict();
     if (clause == null) {
-      return new Conflicts(false, null, List.of(), null, List.of());
+      return new Conflicts(false, List.of(), List.of(), null, List.of());
     }
     Names names = WritePlanner.scope(planning, table, insert.table());
-    IndexId arbiter = arbiter(table, clause, names.binder());
+    List<IndexId> arbiters = arbiters(table, clause, names.binder());
     List<Expr.Parameter> excluded =
         names.add(
             "excluded",
@@ -47,8 +49,8 @@ record Conflicts(
             Set.of());
     return new Conflicts(
         true,
-        arbiter,
-        WritePlanner.assignments(table, clause.assignments(), names.binder()),
+        arbiters,
+        WritePlanner.assignments(table, clause.assignments(), names),
         clause.where() == null ? null : names.binder().condition(clause.where(), "WHERE"),
         excluded);
   }
@@ -56,46 +58,69 @@ record Conflicts(
   Operation.@Nullable OnConflict operation(UnaryOperator<Expr> renumber) {
     return handled
         ? new Operation.OnConflict(
-            arbiter,
+            arbiters,
             WritePlanner.renumbered(assignments, renumber),
             condition == null ? null : renumber.apply(condition))
         : null;
   }
 
-  private static @Nullable IndexId arbiter(Table table, Write.OnConflict clause, Binder binder) {
+  private static List<IndexId> arbiters(Table table, Write.OnConflict clause, Binder binder) {
     if (clause.constraint() != null) {
-      return named(table, clause.constraint());
+      return List.of(named(table, clause.constraint()));
     }
     if (clause.target().isEmpty()) {
       if (clause.assignments().isEmpty()) {
-        return null;
+        return List.of();
       }
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
-    Set<Expr> target = clause.target().stream().map(binder::bind).collect(Collectors.toSet());
-    if (target.equals(
-        table.keyColumns().stream().map(Column::reference).collect(Collectors.toSet()))) {
-      return table.primaryKey().id();
-    }
+    Set<Expr> target = plain(clause.target().stream().map(binder::bind));
     Constraints where =
         new Constraints(
             clause.targetWhere() == null
                 ? List.of()
-                : Exprs.conjuncts(binder.condition(clause.targetWhere(), "WHERE")));
-    return table.indexes().stream()
-        .filter(index ->
-            index.unique()
-                && target.equals(
-                    index.parts().stream().map(Index.Part::value).collect(Collectors.toSet()))
-                && (index.predicate() == null || where.implies(index.predicate())))
-        .min(Comparator.comparing(index -> index.predicate() != null))
-        .orElseThrow(() ->
-            new SqlException(
-                SqlState.INVALID_COLUMN_REFERENCE,
-                "there is no unique or exclusion constraint matching the ON CONFLICT specification"))
-        .id();
+                : Exprs.conjuncts(plain(binder.condition(clause.targetWhere(), "WHERE"))));
+    List<IndexId> arbiters =
+        Stream.concat(
+                Stream.of(table.primaryKey().id())
+                    .filter(_ ->
+                        target.equals(plain(table.keyColumns().stream().map(Column::reference)))),
+                table.indexes().stream()
+                    .filter(index ->
+                        index.unique()
+                            && target.equals(plain(index.parts().stream().map(Index.Part::value)))
+                            && (index.predicate() == null
+                                || where.implies(plain(index.predicate()))))
+                    .map(Index::id))
+            .toList();
+    if (arbiters.isEmpty()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+    }
+    return arbiters;
+  }
+
+  private static Set<Expr> plain(Stream<? extends Expr> parts) {
+    return parts.map(Conflicts::plain).collect(Collectors.toSet());
+  }
+
+  /** Leaves out what changes no value, so that two spellings of one expression are equal. */
+  private static Expr plain(Expr expr) {
+    return Exprs.rewrite(
+        expr,
+        part ->
+            part instanceof Expr.Compare(Expr.Comparison comparison, Expr value, Expr truth)
+                    && comparison == Expr.Comparison.EQUAL
+                    && (truth.equals(Exprs.TRUE) || truth.equals(Exprs.FALSE))
+                ? (truth.equals(Exprs.TRUE) ? value : new Expr.Not(value))
+                : part instanceof Expr.Cast cast
+                        && cast.type().equals(Type.TEXT)
+                        && Casts.keepsBytes(cast.operand().type(), Type.TEXT)
+                    ? cast.operand()
+                    : part);
   }
 
   private static IndexId named(Table table, String name) {

@@ -1,11 +1,11 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
-import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.gateway.introspect.ArrayText;
@@ -17,12 +17,13 @@ import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
@@ -66,7 +67,22 @@ final class GatewayTerms {
           when symbol.equals("||") && operands.stream().anyMatch(GatewayTerms::isObject) ->
           binder.bind(
               new Term.Operator(symbol, operands.stream().map(GatewayTerms::shown).toList()));
-      case Term.Subquery subquery -> subquery(subquery);
+      case Term.Operator(String symbol, List<Term> operands)
+          when symbol.equals("||")
+              && operands.size() == 2
+              && operands.stream().anyMatch(this::isArray)
+              && operands.stream()
+                  .allMatch(operand -> isArray(operand) || operand instanceof Term.Name) ->
+          joined(operands);
+      case Term.Operator operator
+          when !isEquality(operator) && operator.operands().stream().anyMatch(this::isArray) ->
+          throw SqlException.unsupported("the operator " + operator.symbol() + " on arrays");
+      case Term.Subquery subquery -> new Subqueries(names).value(subquery);
+      case Term.Quantified quantified
+          when quantified.array() instanceof Term.Subquery(Term.Subquery.Use use, Query query)
+              && use == Term.Subquery.Use.ARRAY
+              && !names.isOnShards() ->
+          new Subqueries(names).quantified(quantified, binder.bindOpen(quantified.value()), query);
       case Term.Quantified quantified -> {
         Expr overParameter = names.planning.arrays.bind(quantified, binder);
         yield overParameter != null || names.isOnShards() || isWrittenOut(quantified.array())
@@ -86,6 +102,26 @@ final class GatewayTerms {
                   String.valueOf(SetFunctions.EXPANDED_FIELDS.indexOf(field.name()) + 1)),
               Type.INTEGER);
       default -> null;
+    };
+  }
+
+  private static boolean isEquality(Term.Operator operator) {
+    return operator.symbol().equals("=") || operator.symbol().equals("<>");
+  }
+
+  /** An array is held as its text, which orders and joins in another way. */
+  private boolean isArray(Term term) {
+    return switch (term) {
+      case Term.Form form -> form.kind() == Term.Form.Kind.ARRAY;
+      case Term.Subquery subquery -> subquery.use() == Term.Subquery.Use.ARRAY;
+      case Term.Cast cast -> cast.type().array();
+      case Term.Name name ->
+          names
+              .find(name)
+              .map(found -> found.column().catalogType())
+              .filter(CatalogType.Array.class::isInstance)
+              .isPresent();
+      default -> false;
     };
   }
 
@@ -137,16 +173,20 @@ final class GatewayTerms {
         || call.arguments().size() > function.parameters().size()) {
       throw SetFunctions.wrongArgumentCount(call);
     }
-    List<Formula> arguments =
+    List<Expr> bound =
         IntStream.range(0, call.arguments().size())
             .mapToObj(i ->
-                new Formula(
-                    binder.bindAs(
-                        call.arguments().get(i), function.parameters().get(i), call.name())))
+                binder.bindAs(call.arguments().get(i), function.parameters().get(i), call.name()))
             .toList();
-    return slots.computed(
-        function.result(),
-        execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
+    List<Formula> arguments = Formula.all(bound);
+
+    Expr.Parameter result =
+        slots.computed(
+            function.result(),
+            execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
+    return SystemFunctions.hasEffect(call.name()) || bound.stream().anyMatch(slots::hasEffect)
+        ? slots.withEffect(result)
+        : result;
   }
 
   private Expr jsonObject(List<Term> terms) {
@@ -208,72 +248,26 @@ final class GatewayTerms {
     return binder.bind(term).type().isInteger();
   }
 
-  private Expr subquery(Term.Subquery subquery) {
-    Names inner = names.inner();
-    QueryPlan plan = QueryPlanner.plan(subquery.query(), inner, List.of());
-    names.planning.readsAgainOrLate |= inner.isCorrelated();
-    if (subquery.use() != Term.Subquery.Use.EXISTS && plan.columns().size() != 1) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
-    }
-    ResultColumn first = plan.columns().getFirst();
-    Type type =
-        switch (subquery.use()) {
-          case EXISTS -> Type.BOOLEAN;
-          case ARRAY -> Type.TEXT;
-          case SCALAR -> first.type();
-        };
-    CatalogType shownAs =
-        switch (subquery.use()) {
-          case EXISTS -> null;
-          case ARRAY -> arrayOf(first.type(), first.catalogType());
-          case SCALAR -> first.catalogType();
-        };
-    Slots.Computation value =
+  /** Joins arrays, as psql does with a table's options. One that is NULL is left out. */
+  private Expr joined(List<Term> terms) {
+    List<Formula> arrays = Formula.all(terms.stream().map(this::arrayValue).toList());
+    return slots.computed(
+        Type.TEXT,
         execution -> {
-          try (RowSource rows = plan.rows().open(execution)) {
-            return switch (subquery.use()) {
-              case EXISTS -> rows.next() != null;
-              case ARRAY -> collect(rows, first.type(), execution);
-              case SCALAR -> only(rows);
-            };
-          }
-        };
-    return slots.holding(
-        shownAs,
-        slots.computed(
-            type,
-            inner.isCorrelated()
-                ? value
-                : execution ->
-                    execution
-                        .once(
-                            value,
-                            Optional.class,
-                            () -> Optional.ofNullable(value.compute(execution)))
-                        .map(found -> found)
-                        .orElse(null)));
-  }
-
-  private static @Nullable Object only(RowSource rows) {
-    List<Object> row = rows.next();
-    if (row != null && rows.next() != null) {
-      throw new SqlException(
-          SqlState.CARDINALITY_VIOLATION,
-          "more than one row returned by a subquery used as an expression");
-    }
-    return row == null ? null : row.getFirst();
-  }
-
-  private static String collect(RowSource rows, Type type, Execution execution) {
-    List<Object> values = new ArrayList<>();
-    rows.drain(row -> {
-      execution.hold(row, "an array");
-      values.add(row.getFirst());
-    });
-    return ArrayText.format(values, type, execution.session().settings().zone());
+          List<ArrayText> given =
+              Formula.evaluate(arrays, execution).stream()
+                  .filter(Objects::nonNull)
+                  .map(text -> ArrayText.parse((String) text))
+                  .toList();
+          return given.isEmpty()
+              ? null
+              : ArrayText.format(
+                  given.stream().flatMap(array -> array.elements().stream()).toList());
+        });
   }
 
   private Expr array(List<Term> terms) {
+    requireCatalogs(names);
     List<Formula> elements = terms.stream().map(term -> new Formula(binder.bind(term))).toList();
     return slots.computed(
         Type.TEXT,
@@ -285,13 +279,18 @@ final class GatewayTerms {
                     .toList()));
   }
 
-  /** Binds an array, which is held as its text. */
-  private Expr arrayValue(Term term) {
-    if (!names.planning.readsCatalogs
-        && !(term instanceof Term.Call)
-        && !(term instanceof Term.Subquery)) {
+  static void requireCatalogs(Names names) {
+    if (!names.planning.readsCatalogs) {
       throw SqlException.unsupported("an array, outside the system catalogs,");
     }
+  }
+
+  /** Binds an array, which is held as its text. */
+  private Expr arrayValue(Term term) {
+    if (!(term instanceof Term.Call) && !(term instanceof Term.Subquery)) {
+      requireCatalogs(names);
+    }
+
     return binder.bindAs(term, Type.TEXT, "an array operation");
   }
 
@@ -313,30 +312,20 @@ final class GatewayTerms {
   private Expr quantified(Term.Quantified term) {
     Expr value = binder.bind(term.value());
     // Wide enough that an element which is merely different is no error.
-    Expr.Parameter element =
-        slots.register(value.type().isInteger() ? Type.NUMERIC : value.type().unlimited());
-    Formula test = new Formula(Typing.operator(term.symbol(), List.of(value, element)));
+    Type element = value.type().isInteger() ? Type.NUMERIC : value.type().unlimited();
     Formula array = new Formula(arrayValue(term.array()));
-    return slots.computed(
-        Type.BOOLEAN,
-        execution -> {
-          if (!(array.evaluate(execution) instanceof String text)) {
-            return null;
-          }
-          Boolean verdict = term.all();
-          for (String candidate : ArrayText.parse(text).elements()) {
-            execution.load(
-                List.of(element),
-                Collections.singletonList(value(element.type(), candidate, execution)));
-            Object outcome = test.evaluate(execution);
-            if (outcome == null) {
-              verdict = null;
-            } else if (!outcome.equals(term.all())) {
-              return outcome;
-            }
-          }
-          return verdict;
-        });
+    return Subqueries.compared(
+        term,
+        value,
+        element,
+        names,
+        execution ->
+            array.evaluate(execution) instanceof String text
+                ? RowSource.of(
+                    Lists.transform(
+                        ArrayText.parse(text).elements(),
+                        each -> Collections.singletonList(value(element, each, execution))))
+                : null);
   }
 
   private static @Nullable String text(Type type, @Nullable Object value, Execution execution) {

@@ -72,6 +72,17 @@ final class Grouping implements Scope {
     if (call.children().stream().anyMatch(child -> child.contains(Grouping::isAggregate))) {
       throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
+    int own = names.ownMentions();
+    int outer = names.outerMentions();
+    Expr result = aggregate(call);
+    // It would belong to the outer query, and make one group of that query's rows.
+    if (names.outerMentions() > outer && names.ownMentions() == own) {
+      throw SqlException.unsupported("an aggregate of nothing but an outer query's columns");
+    }
+    return result;
+  }
+
+  private Expr aggregate(Term.Call call) {
     if (!call.orderBy().isEmpty() || call.name().equals(ARRAY_AGG)) {
       return orderedRegisters.containsKey(call) ? orderedRegisters.get(call) : ordered(call);
     }
@@ -84,11 +95,13 @@ final class Grouping implements Scope {
     Aggregate aggregate =
         Aggregate.resolve(
             call.name(), arguments.stream().map(names.binder()::bind).toList(), call.distinct());
-    if (!aggregates.contains(aggregate)) {
+    if (!aggregates.contains(aggregate)
+        || (aggregate.argument() != null
+            && names.planning.slots.isVolatile(aggregate.argument()))) {
       aggregates.add(aggregate);
       aggregateRegisters.add(names.planning.slots.register(aggregate.type()));
     }
-    return aggregateRegisters.get(aggregates.indexOf(aggregate));
+    return aggregateRegisters.get(aggregates.lastIndexOf(aggregate));
   }
 
   private Expr ordered(Term.Call call) {
@@ -205,6 +218,11 @@ final class Grouping implements Scope {
 
   /** Plans groups that each shard computes in part. */
   Relation overShards(Table table, @Nullable Expr filter) {
+    keys.forEach(names.planning.slots::requireNoEffect);
+    aggregates.stream()
+        .map(Aggregate::argument)
+        .filter(Objects::nonNull)
+        .forEach(names.planning.slots::requireNoEffect);
     Access access = AccessChooser.choose(names.planning, table, filter, List.of(), false);
     names.planning.plainReads.add(access);
     ShardStep step =

@@ -66,7 +66,7 @@ final class InsertPlanner {
   WritePlan plan() {
     Relation rows = rows();
     Names names = WritePlanner.scope(planning, table, insert.table());
-    Outputs returning = new Outputs(insert.returning(), names, names.binder(), List.of());
+    Outputs returning = WritePlanner.returning(insert.returning(), names);
     Conflicts conflicts = Conflicts.plan(planning, table, insert);
     ShardStep step =
         ShardStep.of(

@@ -74,7 +74,11 @@ final class Joins {
     for (Term conjunct : conjuncts(condition)) {
       names.rangesRead.clear();
       Expr bound = names.binder().condition(conjunct, clause);
-      Item last = items.get(Math.max(0, names.rangesRead.length() - 1));
+      // A condition that may give another answer each time is tested once for each whole row.
+      Item last =
+          names.planning.slots.isVolatile(bound)
+              ? items.getLast()
+              : items.get(Math.max(0, names.rangesRead.length() - 1));
       (last.optional() ? last.conditionsAfter() : last.conditions()).add(bound);
     }
   }
@@ -126,8 +130,12 @@ final class Joins {
     switch (source) {
       case Query.Join join -> join(join, optional || !using.isEmpty());
       case Query.FromTable table -> add(table(table.name()), table.alias(), false, optional, using);
-      case Query.FromQuery query ->
-          add(subquery(query), query.alias(), query.lateral(), optional, using);
+      case Query.FromQuery query -> {
+        Names inner = names.inner();
+        QueryPlan plan = subquery(query, inner);
+        add(plan, query.alias(), query.lateral() && inner.isCorrelated(), optional, using);
+      }
+
       case Query.FromValues values ->
           add(values(values.rows(), names.binder()), "*VALUES*", false, optional, using);
       case Query.FromFunction function -> {
@@ -166,11 +174,10 @@ final class Joins {
   }
 
   private QueryPlan table(RelationName name) {
-    // A WITH query is run again wherever it is named.
-    names.common(name).ifPresent(names.planning::reads);
     names.planning.readsCatalogs |= SystemTables.find(name).isPresent();
     return names
         .common(name)
+        .map(common -> common.mentionedIn(names))
         .or(() -> SystemTables.find(name).map(table -> new QueryPlan(table.columns(), table)))
         .or(() ->
             names
@@ -181,9 +188,9 @@ final class Joins {
         .orElseThrow(() -> refused("table \"" + names.planning.table(name).name() + "\""));
   }
 
-  private QueryPlan subquery(Query.FromQuery source) {
+  private QueryPlan subquery(Query.FromQuery source, Names inner) {
     names.rangesRead.clear();
-    QueryPlan plan = QueryPlanner.plan(source.query(), names.inner(), List.of());
+    QueryPlan plan = QueryPlanner.plan(source.query(), inner, List.of());
     if (!source.lateral() && !names.rangesRead.isEmpty()) {
       throw SqlException.unsupported("reading an earlier item of FROM without LATERAL");
     }

@@ -37,10 +37,12 @@ final class Names implements Scope {
 
   private final @Nullable Names outer;
   private final List<Range> ranges = new ArrayList<>();
-  private final Map<String, QueryPlan> common = new HashMap<>();
+  private final Map<String, CommonQuery> common = new HashMap<>();
   private final Map<Term, Expr> boundTerms = new HashMap<>();
   private boolean correlated;
   private boolean onShards;
+  private int ownMentions;
+  private int outerMentions;
 
   Names(Planning planning) {
     this(planning, null);
@@ -59,9 +61,24 @@ final class Names implements Scope {
     return planning.binder(this);
   }
 
-  /** Returns whether a column of an outer level was named. */
+  /** Returns whether this level depends on the row at hand of an outer one. */
   boolean isCorrelated() {
     return correlated;
+  }
+
+  /** Returns whether one run of the statement may run this level more than once. */
+  boolean mayRunAgain() {
+    return correlated || (outer != null && outer.mayRunAgain());
+  }
+
+  /** Returns how many mentions of outer columns have been bound so far. */
+  int outerMentions() {
+    return outerMentions;
+  }
+
+  /** Returns how many mentions of this level's columns have been bound so far. */
+  int ownMentions() {
+    return ownMentions;
   }
 
   boolean isOutermost() {
@@ -101,7 +118,8 @@ final class Names implements Scope {
                             column.type(),
                             new ResultColumn.Origin(
                                 table.id(), column.id(), table.position(column.id()) + 1),
-                            null),
+                            null,
+                            new ResultColumn.Place(List.of(), column.id())),
                         column.reference()))
                 .toList(),
             Set.of()));
@@ -119,22 +137,29 @@ final class Names implements Scope {
         new Range(
             alias,
             IntStream.range(0, columns.size())
-                .mapToObj(i -> new Attribute(columns.get(i), registers.get(i)))
+                .mapToObj(i ->
+                    new Attribute(
+                        columns.get(i).placedAt(i).within(ranges.size()), registers.get(i)))
                 .toList(),
             qualifiedOnly));
     return registers;
   }
 
-  void define(String name, QueryPlan plan) {
-    common.put(name, plan);
+  void define(String name, CommonQuery query) {
+    if (common.putIfAbsent(name, query) != null) {
+      throw new SqlException(
+          SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
+    }
   }
 
-  Optional<QueryPlan> common(RelationName name) {
-    QueryPlan plan = name.schema() == null ? common.get(name.name()) : null;
-    if (plan != null || outer == null) {
-      return Optional.ofNullable(plan);
+  Optional<CommonQuery> common(RelationName name) {
+    CommonQuery own = name.schema() == null ? common.get(name.name()) : null;
+    if (own != null || outer == null) {
+      return Optional.ofNullable(own);
     }
-    return outer.common(name);
+    Optional<CommonQuery> found = outer.common(name);
+    correlated |= found.filter(CommonQuery::isCorrelated).isPresent();
+    return found;
   }
 
   /** Makes a term, such as a window function, stand for a value that an earlier stage supplies. */
@@ -192,6 +217,7 @@ final class Names implements Scope {
   public Expr column(Term.Name name) {
     Optional<Attribute> own = find(name);
     if (own.isPresent()) {
+      ownMentions++;
       return own.get().value();
     }
     if (name.qualifier() != null
@@ -202,6 +228,7 @@ final class Names implements Scope {
       throw name.qualifier() == null ? Scope.undefined(name) : missingTable(name.qualifier());
     }
     correlated = true;
+    outerMentions++;
     Expr value = outer.column(name);
     if (outer.onShards && outer.find(name).isPresent()) {
       throw SqlException.unsupported("a subquery that reads a column of the outer table");

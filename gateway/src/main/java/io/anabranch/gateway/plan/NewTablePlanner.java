@@ -93,7 +93,7 @@ final class NewTablePlanner {
   WritePlan update(Write.Update update) {
     Formula condition = condition(update.where());
     List<Expr> values = new ArrayList<>(registers);
-    WritePlanner.assignments(table, update.assignments(), names.binder())
+    WritePlanner.assignments(table, update.assignments(), names)
         .forEach(set -> values.set(table.position(set.column()), set.value()));
     List<Formula> assigned = Formula.all(values);
     return plan(

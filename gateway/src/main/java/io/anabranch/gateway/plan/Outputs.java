@@ -11,7 +11,9 @@ import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** A select list or a RETURNING list, followed by any sort keys that are not in it. */
@@ -19,40 +21,43 @@ final class Outputs {
   final List<ResultColumn> columns = new ArrayList<>();
   final List<Expr> values = new ArrayList<>();
   private final Binder binder;
+  private final Map<Term, Integer> written = new HashMap<>();
 
   /**
-   * Binds the list. A bare literal or parameter takes the type that the hints have at its place.
+   * Binds the list. A bare literal or untyped parameter takes the type that the hints have at its
+   * place.
    */
   Outputs(List<Query.Output> outputs, Names names, Binder binder, List<Type> hints) {
     this.binder = binder;
-    for (Query.Output output : outputs) {
+    for (int item = 0; item < outputs.size(); item++) {
+      Query.Output output = outputs.get(item);
       Term term =
           names.isOutermost() && hints.isEmpty()
               ? GatewayTerms.shown(output.value())
               : output.value();
       if (term instanceof Term.Star star) {
-        names
-            .expand(star)
-            .forEach(attribute -> {
-              columns.add(attribute.column());
-              values.add(attribute.value());
-            });
+        for (Names.Attribute attribute : names.expand(star)) {
+          columns.add(attribute.column().within(item));
+          values.add(attribute.value());
+        }
         continue;
       }
-
       Expr value =
-          isUntyped(term) && values.size() < hints.size()
+          isUntyped(term, binder) && values.size() < hints.size()
               ? binder.bindAs(term, hints.get(values.size()).unlimited(), "SELECT")
               : binder.bind(term);
       ResultColumn.Origin origin =
           term instanceof Term.Name name
               ? names.find(name).map(attribute -> attribute.column().origin()).orElse(null)
               : null;
+      written.putIfAbsent(term, values.size());
       columns.add(
           new ResultColumn(
-              output.name(), value.type(), origin, names.planning.catalogType(term, value)));
+                  output.name(), value.type(), origin, names.planning.catalogType(term, value))
+              .placedAt(item));
       values.add(value);
     }
+
     if (columns.size() > Limits.RESULT_COLUMNS) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS,
@@ -60,8 +65,11 @@ final class Outputs {
     }
   }
 
-  static boolean isUntyped(Term term) {
-    return term instanceof Term.Text || term instanceof Term.Null || term instanceof Term.Parameter;
+  /** Returns whether a term takes its type from its place. A parameter may have one already. */
+  static boolean isUntyped(Term term, Binder binder) {
+    return term instanceof Term.Text
+        || term instanceof Term.Null
+        || (term instanceof Term.Parameter && binder.bindOpen(term).type().equals(Type.UNKNOWN));
   }
 
   List<Type> types() {
@@ -72,8 +80,7 @@ final class Outputs {
     return new RowOrder(
         keys.stream()
             .map(key -> {
-              int column =
-                  find(key.value(), "ORDER BY").orElseGet(() -> place(binder.bind(key.value())));
+              int column = find(key.value(), "ORDER BY").orElseGet(() -> place(key.value()));
               return new RowOrder.Key(
                   column, values.get(column).type(), key.descending(), key.nullsFirst());
             })
@@ -104,6 +111,11 @@ final class Outputs {
           clause + " \"" + columns.get(matches[0]).name() + "\" is ambiguous");
     }
     return IntStream.of(matches).findFirst();
+  }
+
+  /** A key that repeats an output is that output, even if each would give another value. */
+  private int place(Term term) {
+    return written.computeIfAbsent(term, _ -> place(binder.bind(term)));
   }
 
   private int place(Expr value) {

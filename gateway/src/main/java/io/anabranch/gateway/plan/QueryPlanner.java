@@ -3,31 +3,19 @@ package io.anabranch.gateway.plan;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.CatalogType;
-import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Relation;
-import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
-import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,13 +35,30 @@ final class QueryPlanner {
    * Plans a query in a scope of its own, where bare literals of the select list take the hinted
    * types.
    */
-  static QueryPlan plan(Query query, Names names, List<Type> hints) {
-    for (Query.Common common : query.with()) {
-      names.define(
-          common.name(), plan(common.query(), names.inner(), List.of()).renamed(common.columns()));
+  static QueryPlan plan(Query written, Names names, List<Type> hints) {
+    Query query = written.withoutParentheses();
+    List<CommonQuery> commons = query.with().stream().map(common -> define(common, names)).toList();
+    QueryPlan plan =
+        query.unions().isEmpty()
+            ? new QueryPlanner(query, names, hints).select()
+            : Unions.plan(query, names, hints);
+    if (commons.isEmpty()) {
+      return plan;
     }
-    QueryPlanner planner = new QueryPlanner(query, names, hints);
-    return query.unions().isEmpty() ? planner.select() : planner.union();
+    return new QueryPlan(
+        plan.columns(),
+        execution -> {
+          commons.forEach(common -> common.restart(execution));
+          return plan.rows().open(execution);
+        });
+  }
+
+  private static CommonQuery define(Query.Common common, Names names) {
+    Names inner = names.inner();
+    QueryPlan plan = plan(common.query(), inner, List.of()).renamed(common.columns());
+    var defined = new CommonQuery(plan, inner.isCorrelated());
+    names.define(common.name(), defined);
+    return defined;
   }
 
   private QueryPlan select() {
@@ -65,10 +70,8 @@ final class QueryPlanner {
             : names.binder().condition(query.where(), "WHERE");
     Relation input =
         joins == null ? _ -> RowSource.EMPTY : RowNumbers.plan(windows(), names, joins);
-    boolean grouped =
-        !query.groupBy().isEmpty()
-            || query.having() != null
-            || resultTerms().anyMatch(term -> term.contains(Grouping::isAggregate));
+    boolean grouped = isGrouped();
+
     if (query.locking() != null
         && (grouped
             || query.distinct()
@@ -78,6 +81,7 @@ final class QueryPlanner {
           "FOR UPDATE with aggregates, GROUP BY, DISTINCT or anything but a table");
     }
     Grouping grouping = new Grouping(names);
+    query.groupBy().forEach(this::bindOnce);
     Binder binder = grouped ? names.planning.binder(grouping) : names.binder();
     Outputs outputs = new Outputs(query.outputs(), names, binder, hints);
     DistinctOn distinctOn =
@@ -95,13 +99,22 @@ final class QueryPlanner {
         rows -> visible(outputs, distinctOn == null ? rows : distinctOn.firstOfEach(rows, asked));
     if (table != null && !grouped && !query.distinct()) {
       return result.apply(
-          TableSelect.plan(
-              names.planning, table, filter, outputs.values, order, paging, query.locking()));
+          RowValues.plan(names, table, filter, outputs.values, order, paging, query.locking()));
     }
+    // Shards find distinct rows as groups, where two equal calls would be one key.
+    if (table != null
+        && !grouped
+        && outputs.values.stream().anyMatch(names.planning.slots::isVolatile)) {
+      Relation all =
+          RowValues.plan(
+              names, table, filter, outputs.values, RowOrder.NONE, new Paging(null, null), null);
+      return result.apply(Relations.finish(all, true, outputs.types(), order, paging));
+    }
+
     if (!grouped && table == null) {
       return result.apply(
-          finish(
-              project(input, null, outputs.values),
+          Relations.finish(
+              Relations.project(input, null, outputs.values),
               query.distinct(),
               outputs.types(),
               order,
@@ -119,12 +132,18 @@ final class QueryPlanner {
         outputs.values.stream().map(value -> grouping.overGroups(value, table)).toList();
     Relation groups = table == null ? grouping.over(input) : grouping.overShards(table, filter);
     return result.apply(
-        finish(
-            project(groups, having, values),
+        Relations.finish(
+            Relations.project(groups, having, values),
             grouped && query.distinct(),
             outputs.types(),
             order,
             paging));
+  }
+
+  private boolean isGrouped() {
+    return !query.groupBy().isEmpty()
+        || query.having() != null
+        || resultTerms().anyMatch(term -> term.contains(Grouping::isAggregate));
   }
 
   private @Nullable Table userTable() {
@@ -133,6 +152,13 @@ final class QueryPlanner {
         && names.common(from.name()).isEmpty()
         && SystemTables.find(from.name()).isEmpty()) {
       Table table = names.planning.table(from.name());
+      if (!within(SetFunctions::returnsRows).isEmpty()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a set-returning function in the select list of a table is not supported",
+            null,
+            "Read the table in a subquery: FROM (SELECT ... FROM t) s.");
+      }
       names.add(table, from.alias());
       return table;
     }
@@ -158,8 +184,8 @@ final class QueryPlanner {
     }
     List<Term> calls = within(SetFunctions::returnsRows);
     if (!calls.isEmpty()) {
-      if (!query.groupBy().isEmpty() || !within(Grouping::isAggregate).isEmpty()) {
-        throw SqlException.unsupported("a set-returning function beside aggregates");
+      if (isGrouped() || !query.distinctOn().isEmpty()) {
+        throw SqlException.unsupported("a set-returning function beside aggregates or DISTINCT ON");
       }
       joins.multiplyBy(calls.stream().map(Term.Call.class::cast).toList());
     }
@@ -168,148 +194,27 @@ final class QueryPlanner {
 
   private List<Term.Window> windows() {
     List<Term> windows = within(Term.Window.class::isInstance);
-    if (!windows.isEmpty() && !query.groupBy().isEmpty()) {
-      throw SqlException.unsupported("a window function with GROUP BY");
+    if (!windows.isEmpty() && (isGrouped() || !within(SetFunctions::returnsRows).isEmpty())) {
+      throw SqlException.unsupported(
+          "a window function beside aggregates or a set-returning function");
     }
     return windows.stream().map(Term.Window.class::cast).toList();
+  }
+
+  /** Each binding of a subquery gives another slot, in which a grouping would not know its key. */
+  private void bindOnce(Term key) {
+    if (!key.contains(Grouping::isAggregate)
+        && (key instanceof Term.Subquery
+            || !key.children().isEmpty()
+            || key instanceof Term.Call)) {
+      names.supply(key, names.binder().bind(key));
+    }
   }
 
   private Expr groupKey(Term term, Outputs outputs, Binder binder) {
     boolean inputColumn = term instanceof Term.Name name && names.find(name).isPresent();
     var output = inputColumn ? java.util.OptionalInt.empty() : outputs.find(term, "GROUP BY");
     return output.isPresent() ? outputs.values.get(output.getAsInt()) : binder.bind(term);
-  }
-
-  private QueryPlan union() {
-    Query first =
-        new Query(
-            List.of(),
-            query.distinct(),
-            query.distinctOn(),
-            query.outputs(),
-            query.from(),
-            query.where(),
-            query.groupBy(),
-            query.having(),
-            List.of(),
-            List.of(),
-            null,
-            null,
-            query.locking());
-    // A later part may begin to read after the first rows have gone to the client.
-    names.planning.readsAgainOrLate = true;
-    QueryPlan united = plan(first, names.inner(), hints);
-    Set<Integer> untyped = untypedOutputs(first);
-    for (Query.Union union : query.unions()) {
-      QueryPlan right = plan(union.query(), names.inner(), united.types());
-      united = unite(united, untyped, right, union.all());
-      untyped = Set.of();
-    }
-    names.add("*UNION*", united.columns(), Set.of());
-    Outputs outputs =
-        new Outputs(
-            List.of(new Query.Output(new Term.Star(null), "*")), names, names.binder(), List.of());
-    RowOrder order = outputs.order(query.orderBy());
-    if (outputs.values.size() > outputs.columns.size()) {
-      throw SqlException.unsupported("ordering a UNION by anything but its columns");
-    }
-    return new QueryPlan(
-        united.columns(),
-        finish(united.rows(), false, united.types(), order, Paging.of(query, names)));
-  }
-
-  /** Returns the places of the bare literals, which take their types from the other side. */
-  private static Set<Integer> untypedOutputs(Query query) {
-    return IntStream.range(0, query.outputs().size())
-        .takeWhile(i -> !(query.outputs().get(i).value() instanceof Term.Star))
-        .filter(i -> Outputs.isUntyped(query.outputs().get(i).value()))
-        .boxed()
-        .collect(Collectors.toSet());
-  }
-
-  private QueryPlan unite(QueryPlan left, Set<Integer> untyped, QueryPlan right, boolean all) {
-    if (left.columns().size() != right.columns().size()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "each UNION query must have the same number of columns");
-    }
-    List<ResultColumn> columns =
-        IntStream.range(0, left.columns().size())
-            .mapToObj(i ->
-                new ResultColumn(
-                    left.columns().get(i).name(),
-                    Typing.commonType(
-                        List.of(
-                            untyped.contains(i)
-                                ? Exprs.NULL
-                                : new Expr.Constant(left.types().get(i), null),
-                            new Expr.Constant(right.types().get(i), null)),
-                        "UNION"),
-                    null,
-                    commonCatalogType(left.columns().get(i), right.columns().get(i))))
-            .toList();
-    List<Relation> parts =
-        Stream.of(left, right).map(part -> converted(part, ResultColumn.types(columns))).toList();
-    Relation both =
-        execution ->
-            RowSource.concat(
-                parts.stream()
-                    .<Supplier<RowSource>>map(part -> () -> part.open(execution))
-                    .toList());
-    return new QueryPlan(
-        columns,
-        finish(both, !all, ResultColumn.types(columns), RowOrder.NONE, new Paging(null, null)));
-  }
-
-  private static @Nullable CatalogType commonCatalogType(ResultColumn left, ResultColumn right) {
-    return Objects.equals(left.catalogType(), right.catalogType()) ? left.catalogType() : null;
-  }
-
-  private Relation converted(QueryPlan plan, List<Type> types) {
-    if (plan.types().equals(types)) {
-      return plan.rows();
-    }
-    List<Expr.Parameter> registers = names.planning.slots.registers(plan.types());
-    return project(
-        execution ->
-            plan.rows()
-                .open(execution)
-                .map(row -> {
-                  execution.load(registers, row);
-                  return row;
-                }),
-        null,
-        IntStream.range(0, types.size())
-            .mapToObj(i -> Typing.cast(registers.get(i), types.get(i)))
-            .toList());
-  }
-
-  private static Relation project(Relation input, @Nullable Expr condition, List<Expr> values) {
-    Formula test = new Formula(Objects.requireNonNullElse(condition, Exprs.TRUE));
-    List<Formula> formulas = Formula.all(values);
-    return execution ->
-        input
-            .open(execution)
-            .filter(_ -> test.holds(execution))
-            .map(_ -> Formula.evaluate(formulas, execution));
-  }
-
-  private static Relation finish(
-      Relation input, boolean distinct, List<Type> types, RowOrder order, Paging paging) {
-    return execution -> {
-      Paging.Page page = paging.page(execution);
-      RowSource rows = input.open(execution);
-      if (distinct) {
-        Set<List<Object>> seen = new TreeSet<>(RowOrder.ofAll(types));
-        rows =
-            rows.filter(seen::add)
-                .map(row -> {
-                  execution.hold(row, "DISTINCT");
-                  return row;
-                });
-      }
-      return page.of(
-          order.keys().isEmpty() ? rows : Sorter.sort(execution, rows, types, order, page.end()));
-    };
   }
 
   /** Cuts off the sort keys that are not results. */

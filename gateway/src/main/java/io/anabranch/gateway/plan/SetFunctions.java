@@ -18,6 +18,7 @@ import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -165,21 +166,22 @@ final class SetFunctions {
   }
 
   private static QueryPlan series(Term.Call call, String name, Binder binder) {
-    List<Term> given =
-        call.arguments().stream()
-            .filter(term -> !(term instanceof Term.Parameter || term instanceof Term.Text))
-            .toList();
-    Type type = given.isEmpty() ? Type.INTEGER : binder.bind(given.getFirst()).type();
-    if (!type.isInteger()) {
-      throw SqlException.unsupported("generate_series over " + type.sqlName());
-    }
+    var given = new IdentityHashMap<Term, Expr>();
+    call.arguments().stream()
+        .filter(term -> !Outputs.isUntyped(term, binder))
+        .forEach(term -> given.put(term, binder.bind(term)));
+    Type type =
+        given.values().stream().anyMatch(bound -> bound.type().equals(Type.BIGINT))
+            ? Type.BIGINT
+            : Type.INTEGER;
     List<Expr> bounds =
         call.arguments().stream()
             .map(term ->
-                given.contains(term)
-                    ? binder.bind(term)
+                given.containsKey(term)
+                    ? given.get(term)
                     : binder.bindAs(term, type, "generate_series"))
             .toList();
+
     if (!bounds.stream().allMatch(bound -> bound.type().isInteger())) {
       throw SqlException.unsupported("generate_series over anything but integers");
     }

@@ -35,9 +35,8 @@ final class WritePlanner {
     Table table = planning.table(update.table().name());
     Names names = scope(planning, table, update.table());
     Access access = access(names, table, update.where());
-    List<Operation.Assignment> assignments =
-        assignments(table, update.assignments(), names.binder());
-    Outputs returning = new Outputs(update.returning(), names, names.binder(), List.of());
+    List<Operation.Assignment> assignments = assignments(table, update.assignments(), names);
+    Outputs returning = returning(update.returning(), names);
     ShardStep step =
         ShardStep.of(
             planning.schema,
@@ -73,7 +72,7 @@ final class WritePlanner {
     Table table = planning.table(delete.table().name());
     Names names = scope(planning, table, delete.table());
     Access access = access(names, table, delete.where());
-    Outputs returning = new Outputs(delete.returning(), names, names.binder(), List.of());
+    Outputs returning = returning(delete.returning(), names);
     ShardStep step =
         ShardStep.of(
             planning.schema,
@@ -117,8 +116,14 @@ final class WritePlanner {
     return names;
   }
 
+  static Outputs returning(List<Query.Output> written, Names names) {
+    Outputs outputs = new Outputs(written, names, names.binder(), List.of());
+    outputs.values.forEach(names.planning.slots::requireNoEffect);
+    return outputs;
+  }
+
   static List<Operation.Assignment> assignments(
-      Table table, List<Write.Assignment> written, Binder binder) {
+      Table table, List<Write.Assignment> written, Names names) {
     Set<String> assigned = new HashSet<>();
     List<Operation.Assignment> assignments = new ArrayList<>();
     for (Write.Assignment assignment : written) {
@@ -127,8 +132,9 @@ final class WritePlanner {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
-      assignments.add(
-          new Operation.Assignment(column.id(), assignedValue(column, assignment.value(), binder)));
+      Expr value = assignedValue(column, assignment.value(), names.binder());
+      names.planning.slots.requireNoEffect(value);
+      assignments.add(new Operation.Assignment(column.id(), value));
     }
     return assignments;
   }

@@ -116,6 +116,7 @@ public final class MessageWriter {
     field('D', report.detail());
     field('H', report.hint());
     field('W', context);
+    field('R', OutdatedStatement.routineOf(report));
     int8(0).end();
   }
 

@@ -56,11 +56,11 @@ public sealed interface Operation {
    * What an insert does about a row that is in its way. Its expressions see that row's columns, and
    * the proposed row's as parameters that follow the plan's own.
    *
-   * @param arbiter a unique index or the primary key, or null for any of them
+   * @param arbiters unique indexes or the primary key; empty for all of them
    * @param assignments empty to do nothing
    */
   record OnConflict(
-      @Nullable IndexId arbiter, List<Assignment> assignments, @Nullable Expr condition) {}
+      List<IndexId> arbiters, List<Assignment> assignments, @Nullable Expr condition) {}
 
   /** Reads rows, sorted by {@code order} or else as they are scanned. */
   @WireTag(0xe56789)

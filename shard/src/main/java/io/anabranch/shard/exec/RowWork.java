@@ -211,7 +211,7 @@ final class RowWork {
 
   private boolean insert(Bytes row, @Nullable OnConflict onConflict) {
     Bytes key = rules.key(row);
-    Bytes inTheWay = onConflict == null ? null : conflict(key, row, onConflict.arbiter());
+    Bytes inTheWay = onConflict == null ? null : conflict(key, row, onConflict.arbiters());
     if (onConflict == null || inTheWay == null) {
       table.insert(key, row);
       output(row);
@@ -237,15 +237,15 @@ final class RowWork {
   }
 
   /** Returns the key of a row that is in the way, locked, or null once none can get there. */
-  private @Nullable Bytes conflict(Bytes key, Bytes row, @Nullable IndexId arbiter) {
-    if (arbiter == null || arbiter.equals(rules.table().primaryKey().id())) {
+  private @Nullable Bytes conflict(Bytes key, Bytes row, List<IndexId> arbiters) {
+    if (arbiters.isEmpty() || arbiters.contains(rules.table().primaryKey().id())) {
       table.lockRow(key);
       if (table.current(key) != null) {
         return key;
       }
     }
     for (UniqueValue value : rules.uniqueValues(row)) {
-      if (arbiter == null || arbiter.equals(value.index())) {
+      if (arbiters.isEmpty() || arbiters.contains(value.index())) {
         // A row is locked before its values, here as everywhere, or the two orders could deadlock.
         Bytes holder = table.holderOf(value);
         if (holder != null) {

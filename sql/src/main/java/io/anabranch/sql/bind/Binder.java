@@ -224,10 +224,12 @@ public final class Binder {
     if (elements.isEmpty()) {
       return term.all() ? Exprs.TRUE : Exprs.FALSE;
     }
-    if (term.symbol().equals("=") && !term.all() && !Expansions.isRow(term.value())) {
-      return apply(
-          Stream.concat(Stream.of(term.value()), elements.stream()).toList(),
-          operands -> Typing.anyOf(operands.getFirst(), operands.subList(1, operands.size())));
+    if (term.symbol().equals(term.all() ? "<>" : "=") && !Expansions.isRow(term.value())) {
+      Expr member =
+          apply(
+              Stream.concat(Stream.of(term.value()), elements.stream()).toList(),
+              operands -> Typing.anyOf(operands.getFirst(), operands.subList(1, operands.size())));
+      return term.all() ? new Expr.Not(member) : member;
     }
     Term.Form.Kind joined = term.all() ? Term.Form.Kind.AND : Term.Form.Kind.OR;
     return bindOpen(Expansions.each(term.symbol(), term.value(), elements, joined));

@@ -53,6 +53,8 @@ public final class Expansions {
 
   /** The result starts with a bound on the first field, which an index can use. */
   private static Term ordered(String symbol, List<Term> left, List<Term> right) {
+    Stream.concat(left.stream().limit(left.size() - 1), right.stream().limit(right.size() - 1))
+        .forEach(field -> field.requireOneValue("ordering rows"));
     Term result = compare(symbol, left.getLast(), right.getLast());
     String strict = symbol.substring(0, 1);
     for (int i = left.size() - 2; i >= 0; i--) {
@@ -65,22 +67,31 @@ public final class Expansions {
   }
 
   static Term each(String symbol, Term value, List<Term> others, Kind joined) {
+    if (others.size() > 1) {
+      value.requireOneValue("this comparison with a list");
+    }
     return new Term.Form(
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());
   }
 
   public static List<Term> elements(Term array) {
     return switch (array) {
-      case Term.Form form when form.kind() == Kind.ARRAY -> form.operands();
+      case Term.Form form when form.kind() == Kind.ARRAY ->
+          form.operands().stream()
+                  .allMatch(element -> element instanceof Term.Text || element instanceof Term.Null)
+              ? cast(form.operands(), new TypeName("text", List.of(), false))
+              : form.operands();
       case Term.Text text ->
           ArrayLiterals.elements(text.value(), MAX_ELEMENTS).stream()
               .<Term>map(element -> element == null ? new Term.Null() : new Term.Text(element))
               .toList();
       case Term.Cast(Term operand, TypeName type) when type.array() ->
-          elements(operand).stream()
-              .<Term>map(element ->
-                  new Term.Cast(element, new TypeName(type.name(), type.modifiers(), false)))
-              .toList();
+          cast(
+              operand instanceof Term.Form form && form.kind() == Kind.ARRAY
+                  ? form.operands()
+                  : elements(operand),
+              type);
+
       case Term.Subquery _ -> throw SqlException.unsupported("IN, ANY or ALL with a subquery");
       default ->
           throw new SqlException(
@@ -89,6 +100,11 @@ public final class Expansions {
               null,
               "Use IN ($1, $2, ...).");
     };
+  }
+
+  private static List<Term> cast(List<Term> elements, TypeName type) {
+    var single = new TypeName(type.name(), type.modifiers(), false);
+    return elements.stream().<Term>map(element -> new Term.Cast(element, single)).toList();
   }
 
   private static Term compare(String symbol, Term left, Term right) {

@@ -15,7 +15,6 @@ final class PrimaryParser {
   private static final Set<String> CALLED_WITHOUT_PARENTHESES =
       Names.words(
           "current_catalog current_date current_role current_schema current_timestamp current_user localtimestamp session_user user");
-  private static final Set<String> VOLATILE = Names.words("random gen_random_uuid clock_timestamp");
 
   private final Tokens in;
   private final TermParser terms;
@@ -177,12 +176,10 @@ final class PrimaryParser {
     long start = in.size();
     Term subject = in.at("when") ? null : terms.term();
     long subjectSize = in.size() - start;
-    // The subject is repeated in each comparison, which is right only if it has one value.
-    if (subject != null
-        && subject.contains(
-            term -> term instanceof Term.Call call && VOLATILE.contains(call.name()))) {
-      throw SqlException.unsupported("CASE on a random or changing value");
+    if (subject != null) {
+      subject.requireOneValue("CASE");
     }
+
     List<Term> operands = new ArrayList<>();
     do {
       in.expect("when");

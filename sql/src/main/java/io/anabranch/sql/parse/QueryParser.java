@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads queries, and the clauses that they share with other statements. */
 final class QueryParser {
-  private static final String UNNAMED = "unnamed_subquery";
+
   private static final Set<String> NEEDS_AS =
       Names.words(
           "array create except fetch for from grant group having intersect into limit offset on order returning to union where window with");
@@ -97,14 +97,15 @@ final class QueryParser {
       throw SqlException.unsupported("a write in or after WITH");
     }
     if (in.at("(")) {
-      return allOf(new FromQuery(in.parenthesized(this::query), false, UNNAMED, List.of()));
+      return Query.allOf(
+          new FromQuery(in.parenthesized(this::query), false, Query.UNNAMED, List.of()));
     }
     if (in.accept("values")) {
-      return allOf(new FromValues(rows()));
+      return Query.allOf(new FromValues(rows()));
     }
     if (in.accept("table")) {
       RelationName name = in.relation();
-      return allOf(new FromTable(name, name.name()));
+      return Query.allOf(new FromTable(name, name.name()));
     }
     in.expect("select");
 
@@ -148,23 +149,6 @@ final class QueryParser {
         where,
         groupBy,
         having,
-        List.of(),
-        List.of(),
-        null,
-        null,
-        null);
-  }
-
-  private static Query allOf(Source source) {
-    return new Query(
-        List.of(),
-        false,
-        List.of(),
-        List.of(new Output(new Term.Star(null), "*")),
-        source,
-        null,
-        List.of(),
-        null,
         List.of(),
         List.of(),
         null,
@@ -347,7 +331,7 @@ final class QueryParser {
       Source inside =
           in.parenthesized(() ->
               isNext(in)
-                  ? new FromQuery(query(), false, UNNAMED, List.of())
+                  ? new FromQuery(query(), false, Query.UNNAMED, List.of())
                   : joinedWith(source()));
       if (inside instanceof FromQuery query) {
         return new FromQuery(query.query(), lateral, alias(query.alias()), in.optionalNames());

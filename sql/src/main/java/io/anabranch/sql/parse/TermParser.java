@@ -172,7 +172,18 @@ final class TermParser {
         symbol,
         all,
         left,
-        in.parenthesized(() -> QueryParser.isNext(in) ? rowsOfQuery() : inner()));
+        in.parenthesized(() -> QueryParser.isNext(in) ? rowsOfQuery() : asRows(inner())));
+  }
+
+  private static boolean isScalarQuery(Term term) {
+    return term instanceof Term.Subquery subquery && subquery.use() == Term.Subquery.Use.SCALAR;
+  }
+
+  /** A query after IN or ANY gives its rows, however many parentheses are around it. */
+  private static Term asRows(Term term) {
+    return isScalarQuery(term)
+        ? new Term.Subquery(Term.Subquery.Use.ARRAY, ((Term.Subquery) term).query())
+        : term;
   }
 
   private Term rowsOfQuery() {
@@ -252,8 +263,10 @@ final class TermParser {
     if (QueryParser.isNext(in)) {
       return new Term.Quantified("=", false, value, rowsOfQuery());
     }
-    return new Term.Form(
-        Kind.IN, Stream.concat(Stream.of(value), in.list(this::inner).stream()).toList());
+    List<Term> candidates = in.list(this::inner);
+    return candidates.size() == 1 && isScalarQuery(candidates.getFirst())
+        ? new Term.Quantified("=", false, value, asRows(candidates.getFirst()))
+        : new Term.Form(Kind.IN, Stream.concat(Stream.of(value), candidates.stream()).toList());
   }
 
   private static Term form(Kind kind, Term... operands) {

@@ -22,6 +22,70 @@ public record Query(
     @Nullable Term offset,
     @Nullable Locking locking)
     implements Statement {
+  /** The alias of a query in parentheses that has none. */
+  public static final String UNNAMED = "unnamed_subquery";
+
+  /** Returns {@code SELECT * FROM} the source. */
+  public static Query allOf(Source source) {
+    return new Query(
+        List.of(),
+        false,
+        List.of(),
+        List.of(new Output(new Term.Star(null), "*")),
+        source,
+        null,
+        List.of(),
+        null,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        null);
+  }
+
+  /** Returns the query inside, if this one is nothing but that in parentheses. */
+  public Query withoutParentheses() {
+    return from instanceof FromQuery inner
+            && equals(allOf(new FromQuery(inner.query(), false, UNNAMED, List.of())))
+        ? inner.query().withoutParentheses()
+        : this;
+  }
+
+  /** Returns what stands before the first UNION. */
+  public Query firstPart() {
+    return new Query(
+        List.of(),
+        distinct,
+        distinctOn,
+        outputs,
+        from,
+        where,
+        groupBy,
+        having,
+        List.of(),
+        List.of(),
+        null,
+        null,
+        locking);
+  }
+
+  public Query withOutputs(List<Output> others) {
+    return new Query(
+        with,
+        distinct,
+        distinctOn,
+        others,
+        from,
+        where,
+        groupBy,
+        having,
+        unions,
+        orderBy,
+        limit,
+        offset,
+        locking);
+  }
+
   /**
    * An item of a select list or of RETURNING.
    *

@@ -18,6 +18,16 @@ public sealed interface Term {
     return test.test(this) || children().stream().anyMatch(child -> child.contains(test));
   }
 
+  /** Refuses a term that is about to be repeated, if each mention could have another value. */
+  default void requireOneValue(String construct) {
+    if (contains(
+        term ->
+            term instanceof Call call
+                && List.of("random", "gen_random_uuid", "clock_timestamp").contains(call.name()))) {
+      throw SqlException.unsupported(construct + " on a random or changing value");
+    }
+  }
+
   /** NULL. */
   record Null() implements Term {}
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.math.BigDecimal;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +36,7 @@ class StatementsMatchPostgresTest {
   @ValueSource(
       strings = {
         "queries",
+        "subqueries",
         "keys",
         "writes",
         "transactions",
@@ -45,6 +49,88 @@ class StatementsMatchPostgresTest {
     URI production = cluster.url(TestCluster.PRODUCTION);
     assertThat(transcript(production, script))
         .isEqualTo(transcript(URI.create(postgres.url()), script));
+  }
+
+  /** Each of these once gave another answer than PostgreSQL's. */
+  @Test
+  void formsThatAreNotOfferedAreRefused() throws Exception {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
+      Sql.execute(ours, "CREATE TABLE refusing (id int PRIMARY KEY, n int)");
+      String with = "WITH l AS (SELECT * FROM refusing) ";
+      for (String sql :
+          List.of(
+              "DELETE FROM refusing WHERE id NOT IN ((SELECT n FROM refusing))",
+              with + "SELECT (SELECT sum(l.id)) FROM l",
+              with + "SELECT count(*), row_number() OVER () FROM l",
+              with + "SELECT generate_series(1, 2), row_number() OVER () FROM l",
+              with + "SELECT DISTINCT ON (id) id, generate_series(1, 2) FROM l",
+              "SELECT generate_series(1, 2) FROM refusing",
+              "SELECT ARRAY[1.0] = ARRAY[1.00]",
+              "SELECT ARRAY[10] > ARRAY[9] FROM pg_class",
+              "SELECT ARRAY[1, 2] || 3",
+              "SELECT random() < ANY (ARRAY[0.1, 0.2])",
+              "SELECT count(pg_try_advisory_lock(1)) FROM refusing",
+              "UPDATE refusing SET n = pg_try_advisory_lock(1)::int",
+              "DELETE FROM refusing RETURNING pg_try_advisory_lock(1)")) {
+        Sql.assertFails("0A000", "not supported", () -> Sql.execute(ours, sql));
+      }
+    }
+  }
+
+  /** The driver declares each parameter's type, which no other part of a union may narrow. */
+  @Test
+  void randomUnionsAndWithQueriesOfTypedParametersGiveTheSameRows() throws Exception {
+    List<List<Object>> values =
+        List.of(
+            List.of(7, 5_000_000_000L, new BigDecimal("19.99"), 0.25f, 2.5),
+            List.of(LocalDate.of(2024, 2, 29), LocalDateTime.of(2024, 2, 29, 12, 30)));
+    List<List<String>> literals =
+        List.of(
+            List.of("0", "1.5", "'3'", "NULL", "7::smallint"),
+            List.of("date '2024-02-29'", "'2024-02-29'", "NULL"));
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
+        Connection theirs = postgres.connect()) {
+      var random = new SplittableRandom(1);
+      for (int i = 0; i < 500; i++) {
+        int family = random.nextInt(values.size());
+        List<Object> parameters = new ArrayList<>();
+        List<String> parts = new ArrayList<>();
+        for (int part = 0; part < 3; part++) {
+          // PostgreSQL makes text of two literals that come first.
+          boolean parameter = random.nextBoolean() || (part == 1 && parameters.isEmpty());
+          if (parameter) {
+            parameters.add(pick(random, values.get(family).toArray()));
+          }
+          parts.add(
+              (part > 0 && random.nextBoolean() ? "(SELECT %s AS v)" : "SELECT %s AS v")
+                  .formatted(parameter ? "?" : pick(random, literals.get(family).toArray())));
+        }
+        String sql =
+            pick(
+                    random,
+                    "%s ORDER BY 1",
+                    "WITH w AS (%s) SELECT v, (SELECT max(v) FROM w), v IN (SELECT v FROM w) FROM w ORDER BY 1",
+                    "WITH w AS (SELECT v, random() AS r FROM (%s) u) SELECT v, r IN (SELECT r FROM w), random() IN (SELECT r FROM w) FROM w ORDER BY 1")
+                .formatted(String.join(" UNION ALL ", parts));
+        assertThat(withParameters(ours, sql, parameters))
+            .as("%s with %s", sql, parameters)
+            .isEqualTo(withParameters(theirs, sql, parameters));
+      }
+      assertThat(
+              withParameters(
+                  ours, "SELECT generate_series(?, ?)", List.of(5_000_000_000L, 5_000_000_001L)))
+          .containsExactly("5000000000", "5000000001");
+    }
+  }
+
+  private static List<String> withParameters(
+      Connection connection, String sql, List<Object> parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < parameters.size(); i++) {
+        statement.setObject(i + 1, parameters.get(i));
+      }
+      return Sql.rows(statement.executeQuery());
+    }
   }
 
   /** Drivers decode a value by the type that they are told, in text or in binary. */

@@ -1,0 +1,156 @@
+package io.anabranch.gateway.exec;
+
+import com.google.common.io.CountingOutputStream;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Values;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+
+/** Rows in a temporary file, which any number of readers can go through at their own pace. */
+final class SpillFile implements AutoCloseable {
+  private static final int READ_BUFFER_BYTES = 32 * 1024;
+
+  private final FileChannel file;
+  private final List<Type> types;
+  private long rows;
+  private long bytes;
+
+  private SpillFile(FileChannel file, List<Type> types) {
+    this.file = file;
+    this.types = types;
+  }
+
+  /** Writes all the rows that remain. */
+  static SpillFile of(Execution execution, List<Type> types, RowSource rows) {
+    try {
+      // The file is unlinked as it is opened, so not even a crash leaves it behind.
+      var spill =
+          new SpillFile(
+              FileChannel.open(
+                  Files.createTempFile(execution.session().services().scratch(), "sort", null),
+                  StandardOpenOption.READ,
+                  StandardOpenOption.WRITE,
+                  StandardOpenOption.DELETE_ON_CLOSE),
+              types);
+      try {
+        spill.write(execution, rows);
+        return spill;
+      } catch (IOException | RuntimeException e) {
+        spill.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  static void requireRoomFor(long bytes) {
+    if (bytes > Limits.SORT_DISK_BYTES) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "a sort or a WITH query needs more than "
+              + (Limits.SORT_DISK_BYTES >> 30)
+              + " GB of temporary files",
+          null,
+          "Order by the primary key or an index, or add a LIMIT.");
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  RowSource read() {
+    var input = new DataInputStream(new BufferedInputStream(new Reader(), READ_BUFFER_BYTES));
+    RowSource endless = () -> readRow(input);
+    return endless.slice(0, rows);
+  }
+
+  @Override
+  public void close() {
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  private void write(Execution execution, RowSource source) throws IOException {
+    var counted =
+        new CountingOutputStream(
+            new BufferedOutputStream(Channels.newOutputStream(file), 8 * READ_BUFFER_BYTES));
+    var output = new DataOutputStream(counted);
+    for (List<Object> row = source.next(); row != null; row = source.next(), rows++) {
+      execution.checkCancelled();
+      requireRoomFor(counted.getCount());
+      writeRow(row, output);
+    }
+    output.flush();
+    bytes = counted.getCount();
+  }
+
+  private void writeRow(List<Object> row, DataOutputStream output) throws IOException {
+    for (int i = 0; i < types.size(); i++) {
+      Object value = row.get(i);
+      if (value == null) {
+        output.writeInt(-1);
+        continue;
+      }
+      Bytes encoded = Values.encode(types.get(i), value);
+      output.writeInt(encoded.length());
+      output.write(encoded.array());
+    }
+  }
+
+  private List<Object> readRow(DataInputStream input) {
+    try {
+      Object[] row = new Object[types.size()];
+      for (int i = 0; i < row.length; i++) {
+        int length = input.readInt();
+        row[i] =
+            length < 0 ? null : Values.decode(types.get(i), Bytes.wrap(input.readNBytes(length)));
+      }
+      return Arrays.asList(row);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
+  private static SqlException failed(IOException cause) {
+    return new SqlException(
+        SqlState.IO_ERROR, "could not use a temporary file: " + cause.getMessage());
+  }
+
+  /** Keeps a position of its own, where the channel has only one. */
+  private final class Reader extends InputStream {
+    private long position;
+
+    @Override
+    public int read(byte[] into, int from, int length) throws IOException {
+      int read = file.read(ByteBuffer.wrap(into, from, length), position);
+      position += Math.max(0, read);
+      return read;
+    }
+
+    @Override
+    public int read() throws IOException {
+      var one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+  }
+}

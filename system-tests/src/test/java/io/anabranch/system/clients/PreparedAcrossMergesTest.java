@@ -1,0 +1,184 @@
+package io.anabranch.system.clients;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/**
+ * A prepared statement keeps what was described, or gets the error by which drivers prepare again.
+ */
+class PreparedAcrossMergesTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+
+  @Test
+  void parametersKeepTheTypesThatWereDescribed() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE charges (id int PRIMARY KEY, amount int, due date, paid timestamp, code text, small int)",
+        "INSERT INTO charges VALUES (1, 20, '2024-01-31', NULL, '7', 1)");
+    merge(
+        "wider",
+        "ALTER TABLE charges ALTER amount TYPE numeric, ALTER due TYPE timestamptz, ALTER paid TYPE timestamptz, ALTER code TYPE int USING code::int");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      say(client, "Query SET timezone = 'UTC'");
+      prepare(client, "amount", "SELECT count(*) FROM charges WHERE amount = $1");
+      prepare(client, "amounts", "SELECT count(*) FROM charges WHERE amount = ANY($1)");
+      prepare(client, "divided", "SELECT (amount / $1)::numeric(4,1) FROM charges");
+      prepare(client, "due", "SELECT count(*) FROM charges WHERE due >= $1");
+      prepare(client, "paid", "UPDATE charges SET paid = $1 RETURNING paid::timestamp::text");
+      prepare(client, "code", "SELECT count(*) FROM charges WHERE code = $1");
+      prepare(client, "both", "SELECT count(*) FROM charges WHERE code = $1 AND amount = $2");
+      cluster.ok("merge", "revert", "wider");
+
+      assertThat(run(client, "amount 0x000200000000000100131770")).as("19.6").isEqualTo("0");
+      assertThat(run(client, "amount 20.00")).isEqualTo("1");
+      assertThat(run(client, "amounts {19.6,20.4}")).isEqualTo("0");
+      assertThat(run(client, "divided 8")).isEqualTo("2.5");
+      assertThat(run(client, "due 2024-01-31T12:00:00Z")).isEqualTo("0");
+      assertThat(run(client, "paid 2024-01-01T13:00:00+01:00")).isEqualTo("2024-01-01 12:00:00");
+      // No operator compares the text column with an integer, so the values are converted.
+      assertThat(run(client, "code 0x00000007")).isEqualTo("1");
+      assertThat(run(client, "both 7|20")).isEqualTo("1");
+      assertThat(run(client, "both 7|19.6")).isEqualTo("E 0A000");
+
+      prepare(client, "small", "UPDATE charges SET small = $1 RETURNING small::text");
+      merge("larger", "ALTER TABLE charges ALTER small TYPE bigint");
+      assertThat(run(client, "small 5000000000")).isEqualTo("5000000000");
+    }
+  }
+
+  @Test
+  void eachResultColumnKeepsItsValue() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE invoices (id int PRIMARY KEY, tax int, fee int)",
+        "INSERT INTO invoices VALUES (1, 9, 7)");
+    List<String> statements =
+        List.of(
+            "SELECT *, coalesce(tax, 0), coalesce(id, 0) FROM invoices",
+            "SELECT * FROM (SELECT *, tax + 1, tax + 2 FROM invoices) i",
+            "SELECT *, tax + 1, * FROM invoices UNION SELECT *, tax + 1, * FROM invoices",
+            "UPDATE invoices SET tax = 9 RETURNING *, id + tax AS gross");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      List<String> before = new ArrayList<>();
+      for (int i = 0; i < statements.size(); i++) {
+        prepare(client, "s" + i, statements.get(i));
+        before.add(run(client, "s" + i));
+      }
+      assertThat(before).containsExactly("1|9|7|9|1", "1|9|7|10|11", "1|9|7|10|1|9|7", "1|9|7|10");
+      merge(
+          "gross",
+          "ALTER TABLE invoices ADD gross int",
+          "ALTER TABLE invoices RENAME fee TO old_fee",
+          "ALTER TABLE invoices ADD fee int");
+      for (int i = 0; i < statements.size(); i++) {
+        assertThat(run(client, "s" + i)).as(statements.get(i)).isEqualTo(before.get(i));
+      }
+    }
+  }
+
+  @Test
+  void jdbcGoesOnThroughEachKindOfEditAndItsRevert() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE pooled (id serial PRIMARY KEY, n int, unused text, label varchar(9))");
+    try (Connection text = cluster.connect(PRODUCTION);
+        Connection binary = cluster.connect(PRODUCTION)) {
+      text.unwrap(PGConnection.class).setPrepareThreshold(1);
+      binary.unwrap(PGConnection.class).setPrepareThreshold(-1);
+      int edits = 0;
+      for (String edit :
+          List.of(
+              "DROP unused",
+              "ADD added int",
+              "RENAME unused TO renamed",
+              "ALTER n TYPE numeric",
+              "ALTER label TYPE text")) {
+        String branch = "edit-" + edits++;
+        insertThrough(text, binary);
+        merge(branch, "ALTER TABLE pooled " + edit);
+        insertThrough(text, binary);
+        cluster.ok("merge", "revert", branch);
+      }
+      insertThrough(text, binary);
+    }
+    assertThat(cluster.query(PRODUCTION, "SELECT count(*), sum(n) FROM pooled"))
+        .containsExactly("44|220");
+  }
+
+  @Test
+  void jdbcRecoversFromAValueThatNoLongerFits() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE grown (k int PRIMARY KEY, n int)",
+        "INSERT INTO grown VALUES (1, 1), (2, 2)");
+    String sql = "SELECT n FROM grown ORDER BY k";
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      connection.unwrap(PGConnection.class).setPrepareThreshold(-1);
+      assertThat(query(connection, sql)).containsExactly("1", "2");
+      merge("grow", "ALTER TABLE grown ALTER n TYPE bigint");
+      cluster.execute(PRODUCTION, "UPDATE grown SET n = 5000000000 WHERE k = 2");
+      Sql.assertFails("22003", "no longer fits", () -> query(connection, sql));
+      assertThat(query(connection, sql)).containsExactly("1", "5000000000");
+    }
+  }
+
+  /** Each use prepares anew, as an application does on a pooled connection. */
+  private static void insertThrough(Connection... connections) throws SQLException {
+    for (Connection connection : connections) {
+      for (int i = 0; i < 2; i++) {
+        try (PreparedStatement insert =
+            connection.prepareStatement(
+                "INSERT INTO pooled (n, label) VALUES (?, ?)", Statement.RETURN_GENERATED_KEYS)) {
+          insert.setInt(1, 5);
+          insert.setString(2, "five");
+          assertThat(insert.executeUpdate()).isOne();
+          assertThat(Sql.rows(insert.getGeneratedKeys(), "n", "label")).containsExactly("5|five");
+        }
+      }
+    }
+  }
+
+  private static List<String> query(Connection connection, String sql) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return Sql.rows(statement.executeQuery());
+    }
+  }
+
+  private static void prepare(RawClient client, String name, String sql) throws IOException {
+    assertThat(say(client, "Parse " + name + " " + sql, "Describe S " + name, "Sync"))
+        .noneMatch(answer -> answer.startsWith("E"));
+  }
+
+  /** Returns the error, or the values of the only row with | between. */
+  private static String run(RawClient client, String nameAndValues) throws IOException {
+    String answer =
+        say(client, "Bind - " + nameAndValues, "Execute - 0", "Sync").stream()
+            .filter(each -> each.startsWith("D") || each.startsWith("E"))
+            .findFirst()
+            .orElseThrow();
+    return answer.replaceFirst("^D \\.<\\d+>\\.{3}<\\d+>", "").replaceAll("\\.{3}<\\d+>", "|");
+  }
+
+  private static List<String> say(RawClient client, String... lines) throws IOException {
+    return client.converse(Stream.of(lines).map(ScriptLine::parse).toList());
+  }
+
+  private static void merge(String branch, String... ddl) throws SQLException {
+    cluster.ok("branch", "create", branch);
+    cluster.execute(branch, ddl);
+    cluster.merge(branch);
+  }
+}
