@@ -67,7 +67,8 @@ def main():
         files = [open(path, "rb").read() for path in glob.glob(f"{disk}/shard-0/store-*/*.sst")]
         table = max((content for content in files if b"partitionedfilter" in content[-4096:]), key=len)
         page = table[len(table) // 8192 * 4096 :][:4096]
-        subprocess.run(["umount", disk], check=True)
+        # A process that has lost its arguments may still be closing its files.
+        until(lambda: subprocess.run(["umount", disk]).returncode == 0, 30, "the disk stays busy")
         if not CONTROL:
             with open(image, "r+b") as file, mmap.mmap(file.fileno(), 0) as device:
                 at = device.find(page)

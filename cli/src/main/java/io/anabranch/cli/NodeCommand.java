@@ -50,8 +50,7 @@ final class NodeCommand implements Callable<Integer> {
       System.out.println(String.join(" ", Memory.javaOptions(cluster.node(id))));
       return ExitCode.DONE;
     }
-    Node node = Node.start(cluster, cluster.node(id));
-    overrides.forEach(node::acceptDataLoss);
+    Node node = Node.start(cluster, cluster.node(id), overrides);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     Thread.currentThread().join();
     return ExitCode.DONE;

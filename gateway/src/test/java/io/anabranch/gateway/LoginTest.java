@@ -30,6 +30,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
@@ -47,6 +48,7 @@ import org.postgresql.ssl.NonValidatingFactory;
 class LoginTest {
   private static final AtomicReference<ShardRequests.Notice> NOTICE =
       new AtomicReference<>(ShardRequests.Notice.NONE);
+  private static final AtomicInteger LISTS_SENT = new AtomicInteger();
   private static final String STORE_PASSWORD = "only a test";
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
@@ -69,7 +71,10 @@ class LoginTest {
         0,
         ShardRequests.ReadNotice.class,
         NodeKind.ANY,
-        (_, _) -> CompletableFuture.completedFuture(NOTICE.get()));
+        (_, read) -> {
+          LISTS_SENT.addAndGet(read.withContent() ? 1 : 0);
+          return CompletableFuture.completedFuture(NOTICE.get());
+        });
     shard.serve(
         0,
         ShardRequests.ReadSchema.class,
@@ -113,6 +118,16 @@ class LoginTest {
       assertThat(result.next()).isTrue();
       assertThat(result.getString(1)).isEqualTo("ada5s");
     }
+  }
+
+  @Test
+  void aLoginDoesNotFetchAListOfUsersThatTheGatewayHas() throws SQLException {
+    connect("production?sslmode=require", "ada", "secret").close();
+    int sent = LISTS_SENT.get();
+    for (int login = 0; login < 5; login++) {
+      connect("production?sslmode=require", "ada", "secret").close();
+    }
+    assertThat(LISTS_SENT).hasValue(sent);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -61,6 +62,28 @@ final class DataFolder implements java.io.Closeable {
     } catch (IOException | RuntimeException e) {
       folder.close();
       throw e;
+    }
+  }
+
+  /**
+   * Refuses a new machine that would start empty a shard of which its forerunner has the only copy.
+   */
+  static void requireOnlyCopies(NodeConfig node, Topology topology, List<Integer> lossAccepted) {
+    List<Integer> alone =
+        switch (node.role()) {
+          case GATEWAY -> List.of();
+          case CATALOG -> topology.catalog().size() == 1 ? List.of(0) : List.of();
+          case SHARD ->
+              Placement.clusterOf(node, topology).getFirst().size() == 1
+                  ? Placement.shardsOn(node, topology)
+                  : List.of();
+        };
+    if (node.generation() > 1
+        && !lossAccepted.containsAll(alone)
+        && !Files.exists(node.dataDir().resolve("label"))) {
+      throw new ConfigException(
+          "%s replaces a machine that held the only replica of shards %s, and has no peer to copy them from. Copy that machine's data folder to %s. To start empty, give --accept-data-loss for each of them."
+              .formatted(node.id(), alone, node.dataDir()));
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,23 +37,28 @@ public final class Node implements java.io.Closeable {
   private final NodeConfig config;
   private final Closer parts = Closer.create();
   private volatile @Nullable Service service;
+  private volatile BooleanSupplier replaced = () -> false;
   private volatile boolean stopping;
 
   private Node(NodeConfig config) {
     this.config = config;
   }
 
-  /** Returns once the node listens; it may not have caught up yet. A process holds one node. */
-  public static Node start(ClusterConfig cluster, NodeConfig config) throws IOException {
+  /**
+   * Returns once the node listens; it may not have caught up yet. A process holds one node.
+   *
+   * @param lossAccepted the shards whose replicas may go on without the writes that others hold
+   */
+  public static Node start(ClusterConfig cluster, NodeConfig config, List<Integer> lossAccepted)
+      throws IOException {
+    DataFolder.requireOnlyCopies(config, Placement.of(cluster), lossAccepted);
     var node = new Node(config);
     node.assemble(cluster);
+    lossAccepted.forEach(node::acceptDataLoss);
     return node;
   }
 
-  /**
-   * Lets a restarted replica vote without the peers that it waits for, whose writes may be lost.
-   */
-  public void acceptDataLoss(int shard) {
+  private void acceptDataLoss(int shard) {
     RaftGroup<?> replica = Objects.requireNonNull(service).replicas().get(shard);
     if (replica == null) {
       throw new ConfigException(config.id() + " has no replica of shard " + shard);
@@ -81,6 +87,7 @@ public final class Node implements java.io.Closeable {
     var transport =
         new TcpTransport(credentials, folder.addressBook(cluster, chores), topology, scheduler);
     parts.register(transport::close);
+    replaced = transport::isReplaced;
     transport.serve(
         Topology.NODE_GROUP,
         CheckHealth.class,
@@ -140,7 +147,9 @@ public final class Node implements java.io.Closeable {
     return new Health(
         pid,
         config.dataDir().toString(),
-        current.problem().orElse(null),
+        replaced.getAsBoolean()
+            ? "another machine has replaced this node"
+            : current.problem().orElse(null),
         current.warming(),
         replicas);
   }

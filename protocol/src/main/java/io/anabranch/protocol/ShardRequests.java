@@ -54,6 +54,6 @@ public final class ShardRequests {
    */
   public record CatalogMarks(long schemaVersion, long noticeVersion, long highestNumber) {}
 
-  /** Reads the notice. */
-  public record ReadNotice() implements Request<Notice> {}
+  /** Reads the notice, or only its version. */
+  public record ReadNotice(boolean withContent) implements Request<Notice> {}
 }

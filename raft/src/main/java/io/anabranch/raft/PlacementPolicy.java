@@ -215,8 +215,7 @@ final class PlacementPolicy {
     return switch (reason) {
       case CANNOT_WORK -> troubled() && doesBetter(leader, peer);
       case BAD_DISK ->
-          (own.fitness() == Fitness.SHORT_OF_DISK || own.fitness() == Fitness.DAMAGED)
-              && isSound(leader, peer);
+          own.fitness() != Fitness.READY && applies(own.fitness()) && isSound(leader, peer);
       case SLOWNESS ->
           isSound(leader, peer)
               && isQuicker(other, own)

@@ -30,6 +30,9 @@ sealed interface RaftMessage extends Message {
     READY,
     @WireTag(0xdb31b0)
     SHORT_OF_DISK,
+    /** A write to the log has not returned for seconds. */
+    @WireTag(0x3d91a7)
+    HUNG_DISK,
     /** Some of the state's files are damaged, which no work has run into yet. */
     @WireTag(0x4a04d8)
     DAMAGED,

@@ -70,6 +70,7 @@ final class Replica {
   private int patience;
   private int inviterDelayMicros;
   private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
+  private boolean diskHung;
   private boolean retiring;
   private boolean withdrawn;
   private volatile RaftStatus status;
@@ -362,6 +363,7 @@ final class Replica {
     }
     strand.schedule(Ticks.untilNext(config.self(), scheduler.nanos()), this::tick);
     applier.tick();
+    diskHung = log.tickWriting() >= Ticks.DISK_HUNG;
     delayProbe.tick();
     if (following != null) {
       following.tick();
@@ -577,6 +579,9 @@ final class Replica {
     if (inspection.damage() != null) {
       return Fitness.DAMAGED;
     }
+    if (diskHung) {
+      return Fitness.HUNG_DISK;
+    }
     return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
   }
 
@@ -614,6 +619,7 @@ final class Replica {
       case NEEDS_SNAPSHOT ->
           "needs a snapshot from a peer"
               + (fetcher.lackOfRoom() == null ? "" : ", but " + fetcher.lackOfRoom());
+      case HUNG_DISK -> "has waited for seconds for its disk to sync the log";
       case BLOCKED -> "is stuck in one task, perhaps on its disk";
       case STALLED ->
           inspection.damage() != null

@@ -67,6 +67,9 @@ final class Ticks {
   /** The wait for the preferred replica while each moment of a leader's work would be wasted. */
   static final int PREFERRED_STEADY_AT_WORK = SECOND / 2;
 
+  /** Far longer than a busy disk takes to sync, so that only one that has hung is reported. */
+  static final int DISK_HUNG = 5 * SECOND;
+
   static final int SNAPSHOT_LEASE = 30 * SECOND;
 
   private Ticks() {}

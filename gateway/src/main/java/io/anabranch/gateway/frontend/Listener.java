@@ -51,7 +51,7 @@ public final class Listener implements AutoCloseable {
   public Listener(InetSocketAddress address, @Nullable SSLContext tls, Services services) {
     this.services = services;
     this.tls = tls;
-    this.users = new Users(services.cluster());
+    this.users = new Users(services.cluster(), services.scheduler());
     try {
       server = new ServerSocket();
       server.setReuseAddress(true);

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
@@ -11,19 +12,47 @@ import io.anabranch.protocol.control.SqlUsers;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Who may connect, as the catalog last told this cluster's shards. */
 final class Users {
   private final ClusterClient cluster;
+  private final Scheduler scheduler;
   private final Bytes decoyKey = Bytes.wrap(new SecureRandom().generateSeed(32));
+  private @Nullable CompletableFuture<SqlUsers> fetching;
   private long knownVersion;
   private SqlUsers known = new SqlUsers(0, List.of());
 
-  Users(ClusterClient cluster) {
+  Users(ClusterClient cluster, Scheduler scheduler) {
     this.cluster = cluster;
+    this.scheduler = scheduler;
   }
 
+  /** Every login asks, so the list travels only when it has changed, and then once for all. */
   SqlUsers refresh() {
+    long posted = cluster.noticeVersion();
+    // A fetch that was under way may bring an older list, and the one after it cannot.
+    for (int fetches = 0; fetches < 2 && !knows(posted); fetches++) {
+      scheduler.await(sharedFetch());
+    }
+    synchronized (this) {
+      return known;
+    }
+  }
+
+  private synchronized boolean knows(long version) {
+    return knownVersion >= version;
+  }
+
+  private synchronized CompletableFuture<SqlUsers> sharedFetch() {
+    if (fetching == null || fetching.isDone()) {
+      fetching = scheduler.spawn("sql-users-fetch", this::fetch);
+    }
+    return fetching;
+  }
+
+  private SqlUsers fetch() {
     ShardRequests.Notice notice = cluster.notice();
     synchronized (this) {
       if (notice.version() > knownVersion) {

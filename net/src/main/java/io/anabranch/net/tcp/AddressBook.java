@@ -1,5 +1,6 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.collect.Maps;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
 import java.net.InetSocketAddress;
@@ -45,6 +46,13 @@ public final class AddressBook {
 
   Set<NodeId> nodes() {
     return Set.copyOf(entries.keySet());
+  }
+
+  /** Returns those of the nodes that have replaced an earlier machine. */
+  Map<NodeId, Entry> replacementsAmong(Set<NodeId> nodes) {
+    return Map.copyOf(
+        Maps.filterEntries(
+            entries, node -> nodes.contains(node.getKey()) && node.getValue().generation > 1));
   }
 
   boolean isReplaced(Identity identity) {

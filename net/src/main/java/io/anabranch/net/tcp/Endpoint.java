@@ -5,7 +5,9 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
 import io.netty.channel.EventLoopGroup;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 
@@ -14,6 +16,8 @@ import javax.net.ssl.SSLEngine;
  *
  * @param slowWork runs name look-ups and handshake cryptography, which would stall other
  *     connections
+ * @param fellows the other nodes that hold replicas in this one's cluster, if it holds any
+ * @param replaced set once the catalog has refused this node for a later one
  * @param onCaller hears of each node that opens a connection to this one
  */
 record Endpoint(
@@ -26,6 +30,8 @@ record Endpoint(
     EventLoopGroup bulkThreads,
     Executor slowWork,
     Callers callers,
+    Set<NodeId> fellows,
+    AtomicBoolean replaced,
     Consumer<NodeId> onCaller) {
   EventLoopGroup threads(Lane lane) {
     return lane == Lane.BULK ? bulkThreads : promptThreads;

@@ -1,13 +1,17 @@
 package io.anabranch.net.tcp;
 
 import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
+import java.util.Map;
 
 /**
  * What the connecting node says first, inside TLS.
  *
  * @param layout a digest of the topology, on which both nodes must agree
  * @param port where the connecting node itself listens
+ * @param replacements the later generations that it knows of, since a disk may forget them
  */
-record Hello(long layout, Lane lane, String host, int port) {
+record Hello(
+    long layout, Lane lane, String host, int port, Map<NodeId, AddressBook.Entry> replacements) {
   static final int PROTOCOL_VERSION = 4;
 }

@@ -1,8 +1,10 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,7 +18,7 @@ final class Inbound extends FrameHandler {
   record Welcome(boolean encrypt) {}
 
   private static final Duration LONGEST_IDLE = Connections.KEEP_ALIVE.multipliedBy(3);
-  private static final String REPLACED = "this node has been replaced";
+  static final String REPLACED = "this node has been replaced";
 
   private final Endpoint endpoint;
   private @Nullable Identity caller;
@@ -92,6 +94,7 @@ final class Inbound extends FrameHandler {
           .learn(
               identity.peer().id(),
               new AddressBook.Entry(hello.host(), hello.port(), identity.generation()));
+      learnReplacements(identity.peer().id(), hello);
       endpoint.onCaller().accept(identity.peer().id());
       if (hello.lane() == Lane.BULK) {
         channel
@@ -107,6 +110,18 @@ final class Inbound extends FrameHandler {
       } else {
         welcome(channel, identity, hello.lane());
       }
+    }
+  }
+
+  /**
+   * A replica with an old or empty disk must not count a replaced machine as the peer that it waits
+   * for. It learns better here, before any message of the other peers. Only a node of its own
+   * cluster is believed, and only about that cluster.
+   */
+  private void learnReplacements(NodeId sender, Hello hello) {
+    if (endpoint.fellows().contains(sender)) {
+      Maps.filterKeys(hello.replacements(), endpoint.fellows()::contains)
+          .forEach(endpoint.addresses()::learn);
     }
   }
 

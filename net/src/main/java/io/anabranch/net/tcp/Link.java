@@ -6,6 +6,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Reply;
 import io.anabranch.net.tls.Identity;
 import io.netty.bootstrap.Bootstrap;
@@ -293,7 +294,11 @@ final class Link {
         listener = found;
         var hello =
             new Hello(
-                endpoint.layout(), lane, endpoint.address().host(), endpoint.address().port());
+                endpoint.layout(),
+                lane,
+                endpoint.address().host(),
+                endpoint.address().port(),
+                endpoint.addresses().replacementsAmong(endpoint.fellows()));
         context.writeAndFlush(
             Frame.of(Frame.Kind.HELLO, Hello.PROTOCOL_VERSION, Wire.encode(Hello.class, hello)));
       } catch (SSLPeerUnverifiedException e) {
@@ -311,11 +316,18 @@ final class Link {
         case ANSWER, FAILURE -> answered(frame);
         case WELCOME -> welcomed(context, Wire.decode(Inbound.Welcome.class, frame.body()));
         case REFUSAL ->
-            close(context, "refused: " + new String(frame.body().array(), StandardCharsets.UTF_8));
+            refused(context, listener, new String(frame.body().array(), StandardCharsets.UTF_8));
         case MESSAGE -> endpoint.services().deliver(listener.peer(), frame.envelope());
         case PING -> {}
         case HELLO, REQUEST -> close(context, "it sent a " + frame.kind());
       }
+    }
+
+    private void refused(ChannelHandlerContext context, Identity by, String reason) {
+      if (by.peer().kind() == NodeKind.CATALOG && reason.equals(Inbound.REPLACED)) {
+        endpoint.replaced().set(true);
+      }
+      close(context, "refused: " + reason);
     }
 
     private void welcomed(ChannelHandlerContext context, Inbound.Welcome welcome) {

@@ -25,11 +25,14 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -72,7 +75,23 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
                   return Done.DONE;
                 }),
             new Callers(),
+            fellowsOf(self(), topology),
+            new AtomicBoolean(),
             this::checkConnections);
+  }
+
+  private static Set<NodeId> fellowsOf(NodeId self, Topology topology) {
+    return Stream.of(topology.production(), topology.branch(), List.of(topology.catalog()))
+        .map(groups -> groups.stream().flatMap(List::stream).toList())
+        .filter(cluster -> cluster.contains(self))
+        .flatMap(List::stream)
+        .filter(node -> !node.equals(self))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns whether the catalog has refused this node, because another machine has its place. */
+  public boolean isReplaced() {
+    return endpoint.replaced().get();
   }
 
   public void listen(InetSocketAddress address) throws IOException {

@@ -54,6 +54,12 @@ public final class Authority {
     Path certificateFile = folder.resolve(Credentials.AUTHORITY_FILE);
     try {
       if (!Files.exists(certificateFile)) {
+        if (Files.exists(folder.resolve(KEY_FILE))) {
+          throw new IOException(
+              certificateFile
+                  + " is missing. Copy it back from any node's folder, since a new authority would overwrite "
+                  + KEY_FILE);
+        }
         KeyPair keys = newKeys();
         var draft =
             draft(NAME, keys.getPublic())

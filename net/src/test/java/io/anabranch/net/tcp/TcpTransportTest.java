@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -426,5 +427,38 @@ class TcpTransportTest {
     assertThatThrownBy(() -> call(old)).isInstanceOf(CallException.class);
     assertThat(scheduler.await(server.call(CLIENT, 0, SMALL, PATIENCE)))
         .isEqualTo(Bytes.utf8("new"));
+  }
+
+  @Test
+  void aReplicaThatForgotAReplacementLearnsItFromItsPeerButNotFromAStranger() throws IOException {
+    var moved = new NodeId("moved");
+    var peer = new NodeId("peer");
+    topology = new Topology(List.of(List.of(SERVER, moved, peer)), List.of(), List.of());
+    echoServer();
+    var returned = start(moved, NodeKind.PRODUCTION_GATEWAY, 1);
+    addresses.put(moved, new AddressBook.Entry("127.0.0.1", 1, 2));
+    call(client());
+    assertThat(call(returned)).isEqualTo(SMALL.bytes());
+    call(start(peer, NodeKind.PRODUCTION_GATEWAY, 1));
+    assertThatThrownBy(() -> call(returned)).isInstanceOf(CallException.class);
+  }
+
+  @Test
+  void aNodeKnowsOnceTheCatalogHasRefusedItAsReplaced() throws IOException {
+    addresses.put(CLIENT, new AddressBook.Entry("127.0.0.1", 1, 2));
+    start(SERVER, NodeKind.CATALOG, 1);
+    var old = client();
+    assertThat(old.isReplaced()).isFalse();
+    assertThatThrownBy(() -> call(old)).isInstanceOf(CallException.class);
+    assertThat(old.isReplaced()).isTrue();
+  }
+
+  @Test
+  void anAuthorityWithoutItsCertificateKeepsItsKey() throws IOException {
+    Authority.open(folder);
+    String key = Files.readString(folder.resolve(Authority.KEY_FILE));
+    Files.delete(folder.resolve(Credentials.AUTHORITY_FILE));
+    assertThatThrownBy(() -> Authority.open(folder)).hasMessageContaining("is missing");
+    assertThat(folder.resolve(Authority.KEY_FILE)).hasContent(key);
   }
 }

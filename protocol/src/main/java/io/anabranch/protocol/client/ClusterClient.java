@@ -76,7 +76,12 @@ public final class ClusterClient {
 
   /** Returns the notice that the catalog last finished posting, or a later one. */
   public Notice notice() {
-    return askAny(new ReadNotice());
+    return askAny(new ReadNotice(/* withContent= */ true));
+  }
+
+  /** Returns the version of {@link #notice}, which costs the shards far less than its content. */
+  public long noticeVersion() {
+    return askAny(new ReadNotice(/* withContent= */ false)).version();
   }
 
   /** Returns the first answer of several shards, or the first error that one of them raises. */

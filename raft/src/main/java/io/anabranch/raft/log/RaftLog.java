@@ -53,6 +53,7 @@ public final class RaftLog {
     long bytes;
     long lastIndex;
     long startNanos;
+    int ticks;
     boolean due;
   }
 
@@ -145,6 +146,11 @@ public final class RaftLog {
     syncNanos = OptionalLong.empty();
     long writingNanos = writing == null ? 0 : scheduler.nanos() - writing.startNanos;
     return writingNanos > HUNG.toNanos() ? OptionalLong.of(writingNanos) : taken;
+  }
+
+  /** Counts a tick, and returns for how many the same batch has been on its way to the disk. */
+  public int tickWriting() {
+    return writing == null ? 0 : ++writing.ticks;
   }
 
   public long diskBytes() {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -128,7 +129,13 @@ public final class LeaderEndpoints {
         (leader, request) -> leader.statements.keepAlive(request));
     serveAtOnce(StatementRequests.ReadSeen.class, gateways, (leader, _) -> leader.cuts.seen());
     serve(ShardRequests.Lease.class, gateways, LeaderEndpoints::lease);
-    read(ShardRequests.ReadNotice.class, gateways, (term, _) -> term.state().notice());
+    read(
+        ShardRequests.ReadNotice.class,
+        gateways,
+        (term, request) ->
+            request.withContent()
+                ? term.state().notice()
+                : new ShardRequests.Notice(term.state().notice().version(), Bytes.EMPTY));
     read(
         ShardRequests.ReadSchema.class,
         NodeKind.ANY,

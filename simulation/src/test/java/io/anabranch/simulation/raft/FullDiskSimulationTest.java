@@ -1,6 +1,7 @@
 package io.anabranch.simulation.raft;
 
 import io.anabranch.raft.Canvass;
+import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,28 @@ class FullDiskSimulationTest {
           }
         },
         "restart");
+  }
+
+  @Test
+  void aReplicaWhoseDiskHangsSaysSoAndDoesNotLead() {
+    Group.run(
+        3,
+        group -> {
+          group.converges();
+          Member hung = group.world.pick(group.members);
+          hung.process.slowDisk(Duration.ofHours(1));
+          // One write is too few for the lead to move for slowness.
+          group.members.forEach(member -> member.writing = true);
+          long before = group.history.length();
+          group.until("there is a write", () -> group.history.length() > before);
+          group.members.forEach(member -> member.writing = false);
+          group.director.sleep(Duration.ofSeconds(8));
+          RaftStatus status = hung.machine.group().status();
+          group.world.check(
+              !hung.leads() && String.valueOf(status.waiting()).contains("its disk"),
+              "it has handed over, and names its disk",
+              status);
+        });
   }
 
   private static void neverLeads(Group group, Member member) {
