@@ -4,7 +4,7 @@ Promise: `config credentials` generates what is missing; `config replace` gives 
 Trigger: ca.pem, the public file that users need, is moved, not copied. Then a node is replaced.
 Right: ca.key, of which there is no other copy, is kept; the command refuses or uses it. The control copies ca.pem.
 
-Status: open
+Status: fixed
 """
 
 import shutil

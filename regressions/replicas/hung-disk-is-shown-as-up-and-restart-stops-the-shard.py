@@ -17,7 +17,7 @@ import time
 
 import psycopg2
 
-from lib import Bug, CONTROL, Cluster, rows, run
+from lib import Bug, CONTROL, Cluster, rows, run, _open
 
 
 SHIM = r"""

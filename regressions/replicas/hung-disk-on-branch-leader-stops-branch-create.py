@@ -12,7 +12,7 @@ import subprocess
 import tempfile
 import time
 
-from lib import Bug, CONTROL, Cluster, expect, run, until
+from lib import Bug, CONTROL, Cluster, expect, run, until, _open
 
 
 SHIM = r"""

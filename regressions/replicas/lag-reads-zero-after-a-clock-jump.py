@@ -6,7 +6,7 @@ then right again, but later entries of the change log keep the later time, for t
 Right: a branch that has been paused behind production for 6 s reports a lag of some seconds.
 The control leaves the clock alone.
 
-Status: open
+Status: fixed
 """
 
 import glob

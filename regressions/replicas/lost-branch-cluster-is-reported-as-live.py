@@ -6,7 +6,7 @@ Trigger: the branch cluster's nodes are started again with empty disks.
 Right: `branch list` and `branch status` name a problem (or the branch answers); an approved merge can be applied; and
 `branch pause` returns. The control restarts the node with its disk.
 
-Status: open
+Status: fixed
 """
 
 import shutil

@@ -6,7 +6,7 @@ Trigger: the old machine comes back and stays on, refused. Later, rows are writt
 machine is down for a while, and the third replica starts with an empty disk. Only one disk is ever lost.
 Right: the shard waits for the new machine, and then has every row. The control leaves the old machine off.
 
-Status: open
+Status: fixed
 """
 
 import shutil

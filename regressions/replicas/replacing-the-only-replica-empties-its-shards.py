@@ -6,7 +6,7 @@ Trigger: with `replicas = 1`, the healthy production node is stopped cleanly and
 Right: the command refuses, or the new node refuses or waits. It must not answer with an empty database, and shut the data out.
 The control has three replicas.
 
-Status: open
+Status: fixed
 """
 
 import os

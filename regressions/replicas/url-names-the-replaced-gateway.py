@@ -5,7 +5,7 @@ address by themselves"; `url` is "for a gateway that is up".
 Trigger: `config replace` gives the production gateway a new host (127.0.0.2), and the new node starts.
 Right: `url production` names the new host. The control also restarts the catalog.
 
-Status: open
+Status: fixed
 """
 
 import signal

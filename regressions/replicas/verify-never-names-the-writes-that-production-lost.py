@@ -5,7 +5,7 @@ Trigger: all replicas of a production shard (here one) are restored from a copy 
 Right: `branch verify` exits 4 and names rows; `branch wait` does not claim a row that the branch lacks.
 The control puts back a copy of the present folder, and then expects verify to exit 0.
 
-Status: open
+Status: fixed, checked
 """
 
 import shutil

@@ -27,6 +27,7 @@ public record ClusterStatus(List<Node> nodes) {
    * @param up whether it runs and has caught up
    * @param warming whether it would still be slow as a leader
    * @param problem why it is not up
+   * @param startedAt given only by the node's own monitor port
    */
   public record Node(
       String id,
@@ -37,7 +38,8 @@ public record ClusterStatus(List<Node> nodes) {
       boolean up,
       boolean warming,
       List<Replica> shards,
-      @Nullable String problem) {
+      @Nullable String problem,
+      @Nullable String startedAt) {
     /** Returns how it is, in a few words. */
     public String describe() {
       if (up) {

@@ -147,6 +147,9 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.RiderPrepared.class,
         GATEWAYS,
         (office, gateway, request) -> office.ddl().riderPrepared(gateway, request));
+    catalog.registrations.add(
+        transport.relay(
+            Topology.CATALOG_GROUP, Set.copyOf(settings.topology().catalog()), GATEWAYS));
     return catalog;
   }
 

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
     addMethodSubcommands = false,
     description = "Check a cluster file, generate its credentials, or replace a machine.")
 final class ConfigCommand extends Subcommand {
-  record Plan(List<Planned> nodes, Set<String> criticalZones) {}
+  record Plan(List<Planned> nodes, Set<String> criticalZones, Set<String> soleGatewayZones) {}
 
   record Planned(
       String id,
@@ -60,7 +61,7 @@ final class ConfigCommand extends Subcommand {
                     Placement.shardsOn(node, topology)))
             .toList();
     tool.print(
-        new Plan(nodes, Placement.criticalZones(config)),
+        new Plan(nodes, Placement.criticalZones(config), Placement.soleGatewayZones(config)),
         plan ->
             Words.table(
                     "NODE,CLUSTER,ROLE,ZONE,ADDRESS,SHARDS",
@@ -73,10 +74,24 @@ final class ConfigCommand extends Subcommand {
                             node.zone,
                             node.host + ":" + node.port,
                             node.shards))
-                + (plan.criticalZones.isEmpty()
-                    ? "The cluster survives the loss of any one zone."
-                    : "Warning: losing any one of these zones stops a shard or the catalog: "
-                        + Words.plain(String.join(", ", plan.criticalZones))));
+                + verdict(plan));
+  }
+
+  private static String verdict(Plan plan) {
+    var warnings = new ArrayList<String>();
+    if (!plan.criticalZones.isEmpty()) {
+      warnings.add(
+          "Warning: losing any one of these zones stops a shard or the catalog: "
+              + Words.plain(String.join(", ", plan.criticalZones)));
+    }
+    if (!plan.soleGatewayZones.isEmpty()) {
+      warnings.add(
+          "Warning: losing any one of these zones leaves a cluster without a gateway: "
+              + Words.plain(String.join(", ", plan.soleGatewayZones)));
+    }
+    return warnings.isEmpty()
+        ? "The cluster survives the loss of any one zone."
+        : String.join("\n", warnings);
   }
 
   @Command(

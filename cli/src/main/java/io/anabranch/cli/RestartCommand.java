@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,10 +51,10 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
           config.nodes().stream().filter(other -> !other.equals(node)).toList(),
           others -> awaited(leaving, others),
           patience);
-      long before = monitors.status(node).pid();
+      ClusterStatus.Node before = monitors.status(node);
       System.err.println("Restarting " + node.id());
       restart(config, node);
-      monitors.await(List.of(node), status -> status.up() && status.pid() != before, patience);
+      monitors.await(List.of(node), status -> isBack(before, status), patience);
     }
     tool.print(monitors.status(), _ -> "Restarted " + nodes.size() + " nodes.");
     return ExitCode.DONE;
@@ -79,6 +80,12 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
       }
     }
     return List.copyOf(awaited);
+  }
+
+  /** The first process of a container has the same id each time, so its start counts too. */
+  static boolean isBack(ClusterStatus.Node before, ClusterStatus.Node now) {
+    return now.up()
+        && (now.pid() != before.pid() || !Objects.equals(now.startedAt(), before.startedAt()));
   }
 
   private void restart(ClusterConfig config, NodeConfig node)

@@ -30,7 +30,8 @@ class RestartCommandTest {
         state != State.DOWN,
         state == State.WARMING,
         shards,
-        null);
+        null,
+        "noon");
   }
 
   @Test
@@ -48,5 +49,23 @@ class RestartCommandTest {
     assertThat(RestartCommand.awaited(leaving, List.of(cold, otherShard, branch)))
         .containsExactly(cold);
     assertThat(RestartCommand.awaited(branch, List.of(cold))).isEmpty();
+  }
+
+  @Test
+  void aNodeIsBackOnceItHasStartedAgainEvenWithTheSameProcessId() {
+    var again =
+        new Node(
+            "leaving",
+            Cluster.PRODUCTION,
+            NodeRole.SHARD,
+            1,
+            "",
+            true,
+            false,
+            List.of(),
+            null,
+            "later");
+    assertThat(RestartCommand.isBack(leaving, leaving)).isFalse();
+    assertThat(RestartCommand.isBack(leaving, again)).isTrue();
   }
 }

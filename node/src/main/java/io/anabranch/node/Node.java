@@ -21,6 +21,7 @@ import io.anabranch.raft.RaftStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -35,6 +36,7 @@ public final class Node implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private final NodeConfig config;
+  private final Instant startedAt = Instant.now();
   private final Closer parts = Closer.create();
   private volatile @Nullable Service service;
   private volatile BooleanSupplier replaced = () -> false;
@@ -168,6 +170,7 @@ public final class Node implements java.io.Closeable {
             .map(replica ->
                 new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
-        health.problem());
+        health.problem(),
+        startedAt.toString());
   }
 }

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,19 @@ public final class Placement {
               .forEach(critical::add);
         });
     return critical;
+  }
+
+  /** Returns the zones that hold all the gateways of a cluster. */
+  public static Set<String> soleGatewayZones(ClusterConfig config) {
+    return Stream.of(Cluster.PRODUCTION, Cluster.BRANCH)
+        .map(cluster ->
+            config.nodes(cluster, NodeRole.GATEWAY).stream()
+                .map(NodeConfig::zone)
+                .distinct()
+                .toList())
+        .filter(zones -> zones.size() == 1)
+        .map(List::getFirst)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static List<List<NodeId>> place(ClusterConfig config, Cluster cluster) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +80,35 @@ class PlacementTest {
   @Test
   void namesTheZonesThatHoldAMajority() throws IOException {
     assertThat(Placement.criticalZones(cluster(2, 3, 2))).containsExactly("z0");
+  }
+
+  @Test
+  void namesAZoneThatHoldsAllGatewaysOfACluster() throws IOException {
+    assertThat(Placement.soleGatewayZones(cluster(2, 3, 3))).containsExactly("z0");
+  }
+
+  @Test
+  void aNewMachineDoesNotStartTheOnlyReplicaEmpty() throws IOException {
+    Path file = cluster(2, 3, 3).file();
+    Files.writeString(file, "replicas = 1\n" + Files.readString(file));
+    ClusterConfig config =
+        ClusterFile.read(file).replacing("production-shard0", "new.test", null).resolve(file);
+    NodeConfig node = config.node("production-shard0");
+    Topology topology = Placement.of(config);
+    assertThatThrownBy(() -> DataFolder.requireOnlyCopies(node, topology, List.of()))
+        .hasMessageContaining("only replica");
+    DataFolder.requireOnlyCopies(node, topology, Placement.shardsOn(node, topology));
+    DataFolder.open(node, topology).close();
+    DataFolder.requireOnlyCopies(node, topology, List.of());
+  }
+
+  @Test
+  void aMissingSettingHidesNoOtherMistake() throws IOException {
+    Path file = cluster(2, 3, 3).file();
+    Files.writeString(
+        file, "replicas = 2\n" + Files.readString(file).replace("host = 'branch-shard0.test'", ""));
+    assertThatThrownBy(() -> ClusterConfig.read(file))
+        .hasMessageContainingAll("needs a host", "replicas must be");
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -140,16 +141,26 @@ public record ClusterFile(
     if (version == null || version != VERSION) {
       throw new ConfigException(file + " must start with: version = " + VERSION);
     }
+    var complete = new ArrayList<NodeConfig>();
+    var omissions = new ArrayList<String>();
+    for (Node entry : nodes()) {
+      try {
+        complete.add(entry.resolve(file, requireNonNullElse(dataDir, "data")));
+      } catch (ConfigException e) {
+        omissions.add(String.valueOf(e.getMessage()));
+      }
+    }
+    if (shards == null) {
+      omissions.add("the number of shards is missing");
+    }
     var config =
         new ClusterConfig(
             file,
-            required(shards, "the number of shards is missing"),
+            requireNonNullElse(shards, 1),
             requireNonNullElse(replicas, 3),
             requireNonNullElse(logRetention, DEFAULT_LOG_RETENTION),
-            nodes().stream()
-                .map(entry -> entry.resolve(file, requireNonNullElse(dataDir, "data")))
-                .toList());
-    ConfigRules.check(config);
+            List.copyOf(complete));
+    ConfigRules.check(config, omissions);
     return config;
   }
 

@@ -25,9 +25,14 @@ final class ConfigRules {
     this.config = config;
   }
 
-  static void check(ClusterConfig config) {
+  /** Takes what the file leaves out as well. Nodes are counted only once none is incomplete. */
+  static void check(ClusterConfig config, List<String> omissions) {
     var rules = new ConfigRules(config);
-    rules.checkCounts();
+    rules.problems.addAll(omissions);
+    rules.checkSettings();
+    if (omissions.isEmpty()) {
+      rules.checkCounts();
+    }
     config.nodes().forEach(rules::checkNode);
     if (!rules.problems.isEmpty()) {
       throw new ConfigException(
@@ -35,7 +40,7 @@ final class ConfigRules {
     }
   }
 
-  private void checkCounts() {
+  private void checkSettings() {
     require(
         config.shards() >= 1 && config.shards() <= MOST_SHARDS,
         "shards must be from 1 to %s",
@@ -44,6 +49,9 @@ final class ConfigRules {
         config.replicas() == 1 || config.replicas() == 3 || config.replicas() == 5,
         "replicas must be 1, 3 or 5");
     require(config.logRetention().bytes() > 0, "log_retention must be more than 0");
+  }
+
+  private void checkCounts() {
     require(
         config.catalogNodes().size() % 2 == 1,
         "there must be an odd number of catalog nodes, not %s",

@@ -115,7 +115,9 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   private static boolean gives(MergeResult diff, SchemaChange change) {
-    return diff.isClean() && diff.forProduction().equals(change);
+    // Lineages say how a change came about, not what it does, and a plan of 0.1.0 has none.
+    return diff.isClean()
+        && diff.forProduction().withoutLineages().equals(change.withoutLineages());
   }
 
   @Override

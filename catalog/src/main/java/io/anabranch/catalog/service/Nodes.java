@@ -161,6 +161,7 @@ public final class Nodes {
             .map(replica ->
                 new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
-        health.problem());
+        health.problem(),
+        null);
   }
 }

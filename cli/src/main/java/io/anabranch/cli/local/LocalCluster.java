@@ -83,7 +83,7 @@ public final class LocalCluster {
               .toList();
       if (!left.isEmpty()) {
         throw new IOException(
-            "these nodes still run, since no file in the folder 'run' names their processes: "
+            "these nodes still run, since they were not started from this folder as it is now: "
                 + String.join(", ", left)
                 + ". Stop them with kill.");
       }

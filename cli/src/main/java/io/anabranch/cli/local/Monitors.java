@@ -102,8 +102,8 @@ public final class Monitors {
 
   private static boolean isOfACopy(NodeConfig node, ClusterStatus.Node answer) throws IOException {
     Path theirs = Path.of(answer.dataDir());
-    return hasLocalData(node)
-        && !(Files.exists(theirs) && Files.isSameFile(theirs, node.dataDir()));
+    // A folder that is gone has been moved, and may well be this one.
+    return hasLocalData(node) && Files.exists(theirs) && !Files.isSameFile(theirs, node.dataDir());
   }
 
   private static boolean hasLocalData(NodeConfig node) {
@@ -124,7 +124,8 @@ public final class Monitors {
         false,
         false,
         shards.stream().map(shard -> new ClusterStatus.Replica(shard, false, false)).toList(),
-        problem);
+        problem,
+        null);
   }
 
   /** Waits until the condition holds for all the nodes at once, and returns their states. */

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Relay;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
@@ -14,7 +15,9 @@ import io.anabranch.protocol.control.DdlRequests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public final class SchemaChanges {
   private final Transport transport;
   private final Scheduler scheduler;
   private final List<NodeId> catalog;
+  private final Set<NodeId> unreached = ConcurrentHashMap.newKeySet();
   private volatile int preferred;
 
   public SchemaChanges(Transport transport, Scheduler scheduler, List<NodeId> catalog) {
@@ -101,16 +105,14 @@ public final class SchemaChanges {
     }
   }
 
-  private <R> R ask(Request<R> request, boolean begun) {
+  <R> R ask(Request<R> request, boolean begun) {
     long deadline = scheduler.nanos() + PATIENCE.toNanos();
     boolean mayHaveBegun = begun;
     for (int node = preferred;
         scheduler.nanos() - deadline < 0;
         node = (node + 1) % catalog.size()) {
       try {
-        R answer =
-            scheduler.await(
-                transport.call(catalog.get(node), Topology.CATALOG_GROUP, request, CALL_TIME));
+        R answer = askOrGoRound(catalog.get(node), request);
         preferred = node;
         return answer;
       } catch (SqlException e) {
@@ -136,5 +138,23 @@ public final class SchemaChanges {
         : new SqlException(
             SqlState.CANNOT_CONNECT_NOW,
             "the catalog does not answer, so the schema was not changed");
+  }
+
+  /** Goes by way of a follower if that names a leader which this gateway has failed to reach. */
+  private <R> R askOrGoRound(NodeId node, Request<R> request) {
+    try {
+      unreached.remove(node);
+      return scheduler.await(transport.call(node, Topology.CATALOG_GROUP, request, CALL_TIME));
+    } catch (CallException.NotLeader follower) {
+      NodeId leader = follower.hint();
+      if (leader == null || !unreached.contains(leader)) {
+        throw follower;
+      }
+      return scheduler.await(
+          Relay.call(transport, node, leader, Topology.CATALOG_GROUP, request, CALL_TIME));
+    } catch (CallException.NotDelivered | CallException.OutcomeUnknown e) {
+      unreached.add(node);
+      throw e;
+    }
   }
 }

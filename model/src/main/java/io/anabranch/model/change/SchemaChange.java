@@ -97,6 +97,10 @@ public record SchemaChange(
         namespaces().stream().map(NamespaceChange::reversed).toList());
   }
 
+  public SchemaChange withoutLineages() {
+    return new SchemaChange(tables, null, types, comments, namespaces, reversal);
+  }
+
   /** Returns this change with other changes to its tables, and all else as it is. */
   public SchemaChange withTables(List<TableChange> others) {
     return new SchemaChange(

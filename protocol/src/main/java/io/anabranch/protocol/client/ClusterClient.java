@@ -31,6 +31,9 @@ public final class ClusterClient {
   /** What any shard can answer is asked of this many, so that one being down costs no time. */
   private static final int SHARDS_ASKED = 3;
 
+  /** If none of those has answered after so long, all the others are asked too. */
+  private static final Duration BEFORE_ASKING_ALL = Duration.ofSeconds(1);
+
   private static final int DATABASES_CACHED = 1024;
 
   /** Well within the ten minutes for which a shard remembers outcomes. */
@@ -87,10 +90,12 @@ public final class ClusterClient {
   /** Returns the first answer of several shards, or the first error that one of them raises. */
   public <R> R askAny(Request<R> request) {
     var first = new CompletableFuture<R>();
-    int asked = Math.min(SHARDS_ASKED, shardCount());
-    var unanswered = new AtomicInteger(asked);
+    var unanswered = new AtomicInteger(shardCount());
     var calls = new ArrayList<CompletableFuture<R>>();
-    for (int shard = 0; shard < asked; shard++) {
+    for (int shard = 0; shard < shardCount(); shard++) {
+      if (shard == SHARDS_ASKED && endsSoon(first)) {
+        break;
+      }
       CompletableFuture<R> call = router.call(shard, request);
       calls.add(call);
       call.whenComplete((answer, failure) -> {
@@ -107,6 +112,13 @@ public final class ClusterClient {
     } finally {
       calls.forEach(call -> call.cancel(false));
     }
+  }
+
+  private boolean endsSoon(CompletableFuture<?> answer) {
+    CompletableFuture<Void> timer = scheduler.after(BEFORE_ASKING_ALL);
+    scheduler.await(CompletableFuture.anyOf(answer.exceptionally(_ -> null), timer));
+    timer.cancel(false);
+    return answer.isDone();
   }
 
   /** Waits for a call that commits nothing, so that an unreachable shard is a plain error. */

@@ -150,7 +150,9 @@ public final class RaftLog {
 
   /** Counts a tick, and returns for how many the same batch has been on its way to the disk. */
   public int tickWriting() {
-    return writing == null ? 0 : ++writing.ticks;
+    // Entries that are in no hurry wait for a timer on the disk's loop, which may hang too.
+    Batch oldest = writing == null ? gathering : writing;
+    return writing == null && gathering.changes.isEmpty() ? 0 : ++oldest.ticks;
   }
 
   public long diskBytes() {

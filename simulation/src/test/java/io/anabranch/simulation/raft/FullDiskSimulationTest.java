@@ -60,6 +60,8 @@ class FullDiskSimulationTest {
         3,
         group -> {
           group.converges();
+          // No earlier write may pass for the one that meets the hung disk.
+          group.director.sleep(Duration.ofSeconds(2));
           Member hung = group.world.pick(group.members);
           hung.process.slowDisk(Duration.ofHours(1));
           // One write is too few for the lead to move for slowness.

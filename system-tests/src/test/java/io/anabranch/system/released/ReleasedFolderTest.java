@@ -38,6 +38,8 @@ class ReleasedFolderTest {
       folder.assertRows("paused", "accounts", PRODUCTION);
       folder.assertRows("paused", "entries", PRODUCTION);
 
+      // After another change, the stored plan is compared with this version's diff.
+      cluster.execute(PRODUCTION, "CREATE TABLE unrelated (id int PRIMARY KEY)");
       cluster.ok("merge", "swap", "postponed");
       folder.assertRows(PRODUCTION, "entries", "postponed");
       assertThat(cluster.query(PRODUCTION, "SELECT account_id FROM entries WHERE memo = 'entry 9'"))
