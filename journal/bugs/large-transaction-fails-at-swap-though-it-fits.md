@@ -9,3 +9,5 @@
 **Fix.** The same as for [the duplicates that were committed](large-transaction-commits-duplicates-after-merge.md).
 
 **Test.** `LongWorkAcrossSwapsTest.uniqueValuesMayPassToRowsWithLowerKeys`.
+
+**Along the way.** The first test passed without the fix: the rows that took the old values were the last, and so still in memory, where the order is kept.

@@ -93,6 +93,22 @@ class BranchTest extends CatalogFixture {
   }
 
   @Test
+  void aCancelOfDdlIsAnsweredWhileItsShardsAreOutOfReach() {
+    catalog.createBranch(admin, "b");
+    var ddl = catalog.request("b", "admin", "ALTER TABLE t ADD a int");
+    catalog.network.lose(
+        (_, to) -> catalog.branches.replicas().stream().anyMatch(shard -> shard.contains(to)));
+    assertThat(catalog.send(catalog.branchGateway, ddl).finished()).isFalse();
+    catalog.send(catalog.branchGateway, new DdlRequests.CancelDdl(ddl.id(), ddl.database()));
+    assertSqlError(
+        SqlState.QUERY_CANCELED, "canceling", () -> catalog.finish(catalog.branchGateway, ddl));
+
+    catalog.network.lose((_, _) -> false);
+    catalog.ddl("b", "ALTER TABLE t ADD later int");
+    assertThat(catalog.columns("b")).containsExactly("id", "v", "later");
+  }
+
+  @Test
   void productionTakesDdlOnlyOnEmptyTablesAndOnlyFromItsOwnGateways() {
     assertSqlError(
         SqlState.FEATURE_NOT_SUPPORTED,

@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.Failpoint;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Statements that no single log entry could hold, on three small replicas. */
 class LargeCommitTest {
@@ -62,6 +67,25 @@ class LargeCommitTest {
     cluster.up();
     assertThat(cluster.query(PRODUCTION, "SELECT n, count(*) FROM " + table + " GROUP BY n"))
         .containsExactly("1|20000");
+  }
+
+  @Test
+  void aLoneCopyStartsOverWhenACrashLosesItsTransaction() throws Exception {
+    String rows =
+        IntStream.range(0, 20_000)
+            .mapToObj(row -> row + "\t" + "x".repeat(100) + "\n")
+            .collect(Collectors.joining());
+    cluster.execute(PRODUCTION, "CREATE TABLE loaded (k int PRIMARY KEY, pad text)");
+    try (Connection connection = cluster.connect(PRODUCTION);
+        Failpoint crash = cluster.crashAt("commit.staged")) {
+      CopyManager copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      assertThat(copy.copyIn("COPY loaded FROM STDIN", new StringReader(rows))).isEqualTo(20_000);
+      crash.awaitReached();
+    } finally {
+      cluster.up();
+    }
+    assertThat(cluster.query(PRODUCTION, "SELECT count(*), sum(k) FROM loaded"))
+        .containsExactly("20000|199990000");
   }
 
   @Test

@@ -33,6 +33,7 @@ import java.util.Optional;
 public final class DdlService {
   private static final long MAX_CHARACTERS = 4 << 20;
   private static final int MAX_WAIT_MILLIS = 10_000;
+
   private final Leader leader;
   private final Term term;
 
@@ -52,6 +53,9 @@ public final class DdlService {
     Duration wait = Duration.ofMillis(Math.clamp(request.waitMillis(), 0, MAX_WAIT_MILLIS));
     term.awaitUntil(
         state -> !state.tasks().containsKey(id) || awaitingRider(state, id).isPresent(), wait);
+    if (canNeverSwap(term.state(), id)) {
+      throw Failure.CANCELLED.toSqlException();
+    }
     Task.Result result = term.state().results().get(id);
     if (result == null) {
       ProgressBoard.Activity activity = leader.board().of(id);
@@ -136,6 +140,14 @@ public final class DdlService {
     }
     Guards.requireNoMergeUnderWay(state, branch);
     return branch.name();
+  }
+
+  /** A cancelled task lives on until every shard has heard, but any later attempt of it aborts. */
+  private static boolean canNeverSwap(CatalogState state, String id) {
+    Task task = state.tasks().get(id);
+    return task != null
+        && task.cancelled()
+        && state.findSwitch(task).filter(change -> change.openAttempt() != 0).isEmpty();
   }
 
   /** Returns the task's switch, if that waits for the rows of its transaction. */

@@ -26,11 +26,6 @@ import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
 import io.anabranch.model.type.Zone;
-import io.anabranch.protocol.client.RejectedRowException;
-import io.anabranch.protocol.client.Result;
-import io.anabranch.protocol.client.StaleSchemaException;
-import io.anabranch.protocol.client.Transaction;
-import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.sql.syntax.Copy;
@@ -41,7 +36,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * COPY FROM STDIN. It parses one batch of rows while the shards take the one before, all in the
@@ -62,8 +56,6 @@ public final class CopyIn {
 
   private static final int BATCHES_OF_A_SHORT_LOAD = 8;
   private static final int SHOWN_CHARACTERS = 100;
-
-  private record Sent(RowBatch batch, Transaction.Running running) {}
 
   /**
    * An error in one line of the data. The column, if one is to blame, is as the client reads it.
@@ -90,11 +82,11 @@ public final class CopyIn {
   private final Plan plan;
   private final Zone zone;
 
-  private @Nullable Sent sent;
-  private long count;
+  private final Delivery delivery;
   private long batchBytes;
 
-  public CopyIn(Session session, Copy.In statement) {
+  /** Takes whether it is all of its transaction, which it then commits. */
+  public CopyIn(Session session, Copy.In statement, boolean alone) {
     Schema schema = session.database().refreshSchema();
     this.session = session;
     this.options = statement.options();
@@ -108,6 +100,8 @@ public final class CopyIn {
     this.target = new RowBatch.Target(table);
     this.plan =
         ShardStep.of(schema, table, _ -> new Operation.Insert(table.id(), null, List.of())).plan();
+    this.delivery =
+        new Delivery(session, plan, alone, (error, line) -> new BadLine(error, line, ""));
     this.zone = session.settings().zone();
     CopyColumns.requireAmong(names(), options.forceNotNull(), "FORCE_NOT_NULL");
     CopyColumns.requireAmong(names(), options.forceNull(), "FORCE_NULL");
@@ -133,20 +127,21 @@ public final class CopyIn {
                         : Defaults.of(column, slots))
                 .toList());
     try (memory;
+        delivery;
         Execution execution = new Execution(session, slots, List.of())) {
       batchBytes = RowBatch.fullBytes(execution.shardCount());
       memory.reserve(HEAP_PER_BATCH_BYTE * batchBytes, "COPY");
       try {
         load(records, defaults, execution, memory);
+        records.drain();
+        records.warnings().forEach(session::warn);
+        session.work().noteTablesUsed(plan.schemaVersion());
+        return delivery.finish();
       } catch (BadLine bad) {
         throw new LocatedException(
             records.explain(bad.error, bad.line),
             "COPY " + table.name() + ", line " + bad.line + bad.column);
       }
-      records.drain();
-      records.warnings().forEach(session::warn);
-      session.work().noteTablesUsed(plan.schemaVersion());
-      return count;
     }
   }
 
@@ -166,14 +161,14 @@ public final class CopyIn {
       } catch (BadLine e) {
         // The shards may refuse an earlier line, and the first bad line is the one to report.
         if (e.error.state() != SqlState.QUERY_CANCELED) {
-          send(batch);
+          delivery.send(batch);
         }
-        awaitSent();
+        delivery.await();
         throw e;
       }
-      send(batch);
+      delivery.send(batch);
     }
-    awaitSent();
+    delivery.await();
   }
 
   private void growBatches(MemoryBudget.Account memory) {
@@ -257,26 +252,6 @@ public final class CopyIn {
             ? BinaryFormat.parse(type, Arrays.copyOfRange(bytes, start, end))
             : TextFormat.parse(type, Texts.fromUtf8(bytes, start, end - start), zone),
         false);
-  }
-
-  private void send(RowBatch batch) {
-    awaitSent();
-    Arguments arguments = plan.arguments(List.of(), session.work().environment());
-    sent = new Sent(batch, session.work().transaction().load(plan, batch.route(arguments)));
-  }
-
-  private void awaitSent() {
-    while (sent != null) {
-      Sent awaited = sent;
-      sent = null;
-      try (Result result = awaited.running().await()) {
-        count += result.count();
-      } catch (RejectedRowException e) {
-        throw new BadLine(e.error(), awaited.batch().origin(e.shard(), e.row()), "");
-      } catch (StaleSchemaException e) {
-        send(awaited.batch());
-      }
-    }
   }
 
   private List<String> names() {

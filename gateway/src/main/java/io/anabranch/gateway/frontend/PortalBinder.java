@@ -42,10 +42,8 @@ final class PortalBinder {
     }
     session.cancellation().start(session.settings().statementTimeout());
     session.advisoryLocks().requireStillHeld();
-    // More statements may follow before the batch ends, and locks must last until then.
-    boolean alone =
-        session.work().isEmpty() && statement.plan(session).effect() == Planned.Effect.READS;
-    portal.workAhead(() -> portal.start(() -> plans.start(portal, statement, alone)));
+    // It cannot count as alone: its locks and its snapshot must last until the batch ends.
+    portal.workAhead(() -> portal.start(() -> plans.start(portal, statement, false)));
   }
 
   private void check(Portal portal, SharedStatement statement, Planned plan) {

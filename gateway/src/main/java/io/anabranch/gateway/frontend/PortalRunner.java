@@ -212,7 +212,7 @@ final class PortalRunner {
       session.database().refreshSchema();
     }
     return switch (statement.statement()) {
-      case Copy.In copy -> copyIn(copy);
+      case Copy.In copy -> copyIn(copy, alone);
       case Copy.TableOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
       case Copy.QueryOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
 
@@ -231,12 +231,12 @@ final class PortalRunner {
     return new Portal.Started(Outcome.done(ddl.tag()), null);
   }
 
-  private Portal.Started copyIn(Copy.In copy) {
+  private Portal.Started copyIn(Copy.In copy, boolean alone) {
     work.requireWritable("COPY FROM");
     session.isolation().statementStarts(false);
 
     work.noteWrite();
-    return copied(new CopyIn(session, copy).run(input, output));
+    return copied(new CopyIn(session, copy, alone).run(input, output));
   }
 
   private Portal.Started copyOut(Portal.Started query, Copy.Options options) {

@@ -29,6 +29,8 @@ public final class StatementRequests {
 
   private static final String INDEX_UNFINISHED = "an index is still being built on this branch";
 
+  private static final String TRANSACTION_LOST =
+      "the transaction was rolled back because a shard lost it";
   private static final String NEEDS_TRANSACTION = "the result is too large to log with its commit";
 
   private StatementRequests() {}
@@ -79,6 +81,20 @@ public final class StatementRequests {
   /** Returns whether only the statement need run again, and not its transaction. */
   public static boolean isRowMoved(SqlException error) {
     return error.state() == SqlState.SERIALIZATION_FAILURE && ROW_MOVED.equals(error.getMessage());
+  }
+
+  /** Returns the error of a transaction that a shard no longer has. */
+  public static SqlException transactionLost() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        TRANSACTION_LOST,
+        "The shard changed its leader, or stopped hearing from the gateway.",
+        "Run the transaction again.");
+  }
+
+  public static boolean isTransactionLost(SqlException error) {
+    return error.state() == SqlState.SERIALIZATION_FAILURE
+        && TRANSACTION_LOST.equals(error.getMessage());
   }
 
   /** Returns the error of a query whose remaining pages are gone. */

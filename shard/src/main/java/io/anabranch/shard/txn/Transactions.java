@@ -14,6 +14,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
@@ -97,11 +98,7 @@ public final class Transactions {
   }
 
   public static SqlException lost() {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "the transaction was rolled back because a shard lost it",
-        "The shard changed its leader, or stopped hearing from the gateway.",
-        "Run the transaction again.");
+    return StatementRequests.transactionLost();
   }
 
   public static SqlException overtakenByReset() {

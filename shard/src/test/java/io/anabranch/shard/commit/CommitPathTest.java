@@ -29,6 +29,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.PeerRequests.Verdict;
 import io.anabranch.shard.term.PeerRequests.Verdict.State;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.OpenTransactions;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -114,6 +115,35 @@ class CommitPathTest {
     shard.store().close();
     storage.close();
     loop.close();
+  }
+
+  @Test
+  void onlyADeletedRowStaysLockedUntilItsCommitIsApplied() {
+    run(() -> {
+      ShardTransaction transaction = OpenTransactions.writing(transactions, id(2), "hot");
+      OpenTransactions.replace(transactions, transaction, "replaced");
+      participation.vote(
+          new Commit(new Step(id(2), 0, 3, 2), List.of(), Turn.LAST, new Seen(0, 0, 0), false));
+
+      assertThat(OpenTransactions.isLocked(transactions, OpenTransactions.lockOf("hot"))).isFalse();
+      assertThat(OpenTransactions.isLocked(transactions, OpenTransactions.lockOf("replaced")))
+          .isTrue();
+    });
+  }
+
+  @Test
+  void aTransactionWhoseMoveToStagingIsQueuedKeepsItsHotRow() {
+    run(() -> {
+      ShardTransaction holder = transactions.find(ID);
+      ShardTransaction waiter = transactions.begin(id(2), DatabaseId.PRODUCTION, false);
+      transactions.locks().await(waiter, OpenTransactions.lockOf("key"), () -> {});
+      OpenTransactions.insert(
+          transactions, holder, "cancelled", StagingLimits.DEFAULT.commitCost());
+      assertThat(transactions.stager().moveIfDue(holder)).isNotNull();
+      transactions.undoAfter(holder, 1);
+
+      assertThat(transactions.tryReleaseEarly(holder)).isFalse();
+    });
   }
 
   @Test

@@ -29,6 +29,12 @@ public final class OpenTransactions {
         .put(step, new RowChange(TABLE, Bytes.utf8(key), null, Bytes.utf8("row")), trees);
   }
 
+  /** Takes one more step, which deletes the row with this key and inserts another in its place. */
+  public static void replace(Transactions all, ShardTransaction transaction, String key) {
+    insert(all, transaction, key, 1);
+    transaction.moves().add(transaction.step(), new Moves.Deleted(TABLE, Bytes.utf8(key)));
+  }
+
   public static int nextStep(ShardTransaction transaction) {
     int step = transaction.step() + 1;
     transaction.startStep(step, step > 1);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +41,29 @@ class ProtocolTest {
       for (List<Request> exchange : exchanges("p")) {
         assertThat(ours.exchange(exchange)).as("%s", exchange).isEqualTo(theirs.exchange(exchange));
       }
+    }
+  }
+
+  @Test
+  void aPortalOutsideABlockHoldsAllItsLocksUntilSync() throws Exception {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE jobs (id int PRIMARY KEY)",
+        "INSERT INTO jobs SELECT generate_series(1, 5)");
+    String free = "SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED";
+    try (var worker = new RawClient(production)) {
+      worker.converse(
+          Stream.of(
+                  "Parse s SELECT id FROM jobs ORDER BY id LIMIT 3 FOR UPDATE",
+                  "Bind a s",
+                  "Execute a 1",
+                  "Flush")
+              .map(ScriptLine::parse)
+              .toList());
+      assertThat(cluster.query(TestCluster.PRODUCTION, free)).containsExactly("4", "5");
+
+      worker.converse(List.of(SYNC));
+      assertThat(cluster.query(TestCluster.PRODUCTION, free)).hasSize(5);
     }
   }
 

@@ -60,11 +60,13 @@ class LongWorkAcrossSwapsTest extends ShardsTest {
     TestTable before = shards.table("t");
     Transaction transaction = session.begin();
     before.deleteAll(0).count(transaction);
-    before.insertAll(0, rows(-LARGE, id -> -id)).count(transaction);
+    before.insertAll(0, rows(-LARGE, id -> id + LARGE)).count(transaction);
     shards.alter("ALTER TABLE t ADD note text");
     transaction.commit();
 
-    assertThat(shards.table("t").scan(0).rows(session)).hasSize(LARGE).contains("-10|10|null");
+    assertThat(shards.table("t").scan(0).rows(session))
+        .hasSize(LARGE)
+        .contains((10 - LARGE) + "|10|null");
   }
 
   @Test
