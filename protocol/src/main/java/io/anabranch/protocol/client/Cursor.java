@@ -90,10 +90,9 @@ final class Cursor {
         return CompletableFuture.completedFuture(reply);
       }
     }
-    if (reply instanceof Page page && page.rows().isEmpty()) {
-      session.cancellation().check();
-      return fetch(replica);
-    }
-    return CompletableFuture.completedFuture(reply);
+    // A cancel may be meant for another statement, so only the reader heeds it, by closing.
+    return reply instanceof Page page && page.rows().isEmpty()
+        ? fetch(replica)
+        : CompletableFuture.completedFuture(reply);
   }
 }

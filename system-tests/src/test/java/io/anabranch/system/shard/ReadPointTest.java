@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
+import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Reads as of one instant while leaders change, schemas swap and replicas restart. */
@@ -94,6 +99,32 @@ class ReadPointTest extends ShardsTest {
     }
 
     assertThat(sent).noneMatch(ReadStamp.class::isInstance);
+  }
+
+  @Test
+  void aQueryThatReadsAheadOutlivesTheCancelOfAnotherStatement() {
+    shards.alter("CREATE TABLE wide (k bigint, id bigint, body text, PRIMARY KEY (k, id))");
+    TestTable wide = shards.table("wide");
+    IntStream.range(0, 16).forEach(id -> wide.insert(0, id, "x".repeat(1 << 20)).count(session));
+    var reader = new AtomicReference<ShardSession>();
+    var fetches = new AtomicInteger();
+    reader.set(
+        shards
+            .watchedGateway(
+                new NodeId("reader"),
+                request -> {
+                  if (request instanceof Fetch && fetches.incrementAndGet() == 1) {
+                    reader.get().cancel();
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session());
+    TestTable.Statement ends = wide.scanWhere(0, "id IN (0, 15)");
+    Result open = reader.get().execute(ends.plan(), ends.shards());
+    shards.until(() -> fetches.get() > 1);
+    reader.get().clearCancel();
+
+    assertThat(TestTable.text(open).size()).isEqualTo(2);
   }
 
   @Test

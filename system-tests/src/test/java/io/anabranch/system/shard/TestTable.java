@@ -121,6 +121,13 @@ final class TestTable {
     return new Statement(plan, Map.of(shard, arguments(plan)));
   }
 
+  Statement scanWhere(int shard, String condition) {
+    Expr filter = binder.condition(Parser.parseTerm(condition), "WHERE");
+    var source = new Source(table.id(), null, false, filter);
+    Plan plan = new Plan(version, select(source, Locking.NONE), List.of());
+    return new Statement(plan, Map.of(shard, arguments(plan)));
+  }
+
   /** Returns each row without its shard key, with {@code |} between the values. */
   static List<String> text(Result result) {
     try (result) {
@@ -135,8 +142,12 @@ final class TestTable {
   }
 
   private Operation select(Locking locking) {
+    return select(source(), locking);
+  }
+
+  private Operation select(Source source, Locking locking) {
     return new Operation.Select(
-        source(),
+        source,
         table.columns().stream().skip(1).<Expr>map(Column::reference).toList(),
         List.of(),
         locking);
