@@ -5,7 +5,7 @@ updates row 2. Before it commits, production changes `code` in both rows, and gi
 Right: row 1 is gone, row 2 shows once with the branch's value, and row 3 shows; or the COMMIT fails with 40001.
 With `control` production makes the same changes just after the COMMIT.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

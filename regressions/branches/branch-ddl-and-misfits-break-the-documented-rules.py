@@ -8,7 +8,7 @@
              column, whose default is 0, every row of the table is set aside.
 With `control` the rows are no misfits, the lower row is deleted, and the default is 1.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

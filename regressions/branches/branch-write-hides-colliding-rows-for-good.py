@@ -4,7 +4,7 @@ Trigger, with no fault: a branch has its own primary key, (a, code). Production 
 is a misfit and does not show. The branch updates row 1. Production then fixes row 2 by giving it a code of its own.
 Right: row 2 shows. With `control` the branch updates row 1 after the fix.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

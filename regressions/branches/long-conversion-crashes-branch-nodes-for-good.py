@@ -6,7 +6,7 @@ With ORDER=edit-last the widening merges first, and the one ALTER TABLE on the o
 Right: every node stays up and an unrelated branch answers. The DDL may be refused, or the branch may hold as
 `needs_rebase`. With `control` the CASE has 1,500 arms.
 
-Status: open
+Status: fixed
 """
 
 import os

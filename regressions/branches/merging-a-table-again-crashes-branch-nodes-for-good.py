@@ -6,7 +6,7 @@ one is paused. The merge is reverted, `feature` is merged again, and the paused 
 Right: every node stays up, and every branch answers. Refusing the second merge is right too.
 With `control` the own row fits, and `feature` is rebased and creates the table anew before its second merge.
 
-Status: open
+Status: fixed
 """
 
 import os

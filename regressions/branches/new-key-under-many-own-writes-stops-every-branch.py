@@ -3,7 +3,7 @@
 Trigger: one branch has deleted 1,000,000 rows of a table. Another merges a new primary key for it. There is no fault.
 Right: a third branch goes on answering reads of another table. In the control the first branch has deleted 1,000 rows.
 
-Status: open
+Status: fixed
 """
 
 import time

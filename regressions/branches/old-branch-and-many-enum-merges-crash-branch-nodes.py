@@ -4,7 +4,7 @@ Trigger, with no fault: a branch with no edits is left alone while 210 merges ea
 of one row uses. Right: the branch node stays up and the branch answers (or holds as `needs_rebase`).
 With `control` the old branch is rebased after every 20 merges.
 
-Status: open
+Status: fixed
 """
 
 import json

@@ -7,7 +7,7 @@ Trigger: another branch merges a new primary key, (a, id) to (a, code). The olde
 Right: row 1 stays deleted, and no other row is missing unless it is listed as a misfit. Holding the branch as
 `needs_rebase` is right too. With `control` the merge adds a column and leaves the key alone.
 
-Status: open
+Status: fixed
 """
 
 from lib import Bug, CONTROL, Cluster, run

@@ -6,7 +6,7 @@ for the key column (integer to numeric); no key's value changes. Afterwards prod
 Right: the branch still lacks row 1 and shows its own row 2, before and after a rebase, which succeeds.
 With `control` the merge converts a column outside the key.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -8,7 +8,7 @@ Trigger, with no fault: the branch lacks production's table at the moment when i
             visible rows meet is refused, and after a new primary key the replaced row shows too.
 With `control` the tables are not dropped, and `twice` is created by production alone.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

@@ -3,7 +3,7 @@
 Trigger: a paused branch has deleted a row. Another branch merges a new primary key. The first is resumed, and reset at once, while it
 still builds the table that follows production. Right: the row is back, and every node is up. The control waits before the reset.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

@@ -6,7 +6,7 @@ then stores 5000000000. The other branch, whose column is bigint too, shows that
   2. after an unrelated merge drops a check, the row disappears, as a misfit with that same reason.
 Right: the DDL works, and the row shows. With `control` production stores 5, which also fits the type that nobody has now.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

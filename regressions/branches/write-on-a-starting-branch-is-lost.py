@@ -5,7 +5,7 @@ cuts are void. The other shard starts the branch anyway, and a client that retri
 A CREATE TABLE on production, which also waited for the drain, swaps before the true cut.
 Right: the write is refused, or it is kept. With `control` there is no CREATE TABLE.
 
-Status: open
+Status: fixed
 """
 
 from threading import Thread

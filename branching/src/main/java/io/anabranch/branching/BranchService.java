@@ -74,7 +74,10 @@ final class BranchService {
                     create.branch(),
                     create.step(),
                     create.name(),
-                    new BranchEntry.CutOrder(create.cutId(), true, create.paused()))));
+                    new BranchEntry.CutOrder(create.cutId(), true, create.paused()),
+                    true)));
+    handlers.serve(
+        BranchRequests.Open.class, CATALOG, open -> log(new MirrorCommand.Open(open.branch())));
     handlers.serve(
         BranchRequests.PauseAt.class,
         CATALOG,
@@ -84,7 +87,8 @@ final class BranchService {
                     pause.branch(),
                     pause.step(),
                     null,
-                    new BranchEntry.CutOrder(pause.cutId(), false, true))));
+                    new BranchEntry.CutOrder(pause.cutId(), false, true),
+                    null)));
     handlers.serve(
         BranchRequests.Resume.class,
         CATALOG,
@@ -116,7 +120,7 @@ final class BranchService {
   }
 
   private Stream<BranchEntry> started() {
-    return host.data().entries().stream().filter(entry -> entry.branch() != null);
+    return host.data().entries().stream().filter(BranchEntry::isOpen);
   }
 
   private DatabaseId resolve(String name) {

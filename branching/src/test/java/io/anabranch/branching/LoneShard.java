@@ -34,6 +34,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Loop loop;
   private final Store store;
   final ShardRole role;
+  private volatile boolean withholding;
 
   LoneShard(
       Scheduler scheduler, Storage storage, Path folder, Function<ShardHost, ShardRole> roles) {
@@ -63,6 +64,13 @@ final class LoneShard implements ShardHost, AutoCloseable {
   /** Applies something as one command. */
   void step(Consumer<Batch> command) {
     run(() -> apply(command));
+  }
+
+  /** Keeps what the role proposes by itself from being applied meanwhile. */
+  void withholdProposals(Runnable work) {
+    withholding = true;
+    work.run();
+    withholding = false;
   }
 
   void awaitBuilt(DatabaseId id, SwitchPlan plan) {
@@ -129,7 +137,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> propose(Bytes command) {
-    return when(() -> has(role.requires(command)))
+    return when(() -> !withholding && has(role.requires(command)))
         .thenRunAsync(() -> apply(batch -> role.apply(batch, command)), loop);
   }
 

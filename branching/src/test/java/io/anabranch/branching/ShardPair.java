@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
@@ -144,6 +145,33 @@ final class ShardPair implements AutoCloseable {
     assertThat(change(id, SwitchPlan.reset(schema(id).version(), anchors.get(id)))).isEmpty();
   }
 
+  /** Ends a pause, and swaps a reset before the branch is told that it has caught up. */
+  void resumeAndReset(DatabaseId id) {
+
+    SwitchPlan plan = SwitchPlan.reset(schema(id).version(), anchors.get(id));
+    Bytes resume = new MirrorCommand.Resume(id, numbers.incrementAndGet()).encode();
+    branches.withholdProposals(() -> {
+      branches.step(batch -> branches.role.apply(batch, resume));
+      assertThat(change(id, plan)).isEmpty();
+    });
+  }
+
+  /** Takes an own write's hold away, behind the branch's back. */
+  void unhide(DatabaseId id, String text) {
+    Table table = table(id);
+    branches.step(
+        batch -> batch.write(hidden(id, table), row(table, text).key(), Bytes.EMPTY, null));
+  }
+
+  private TreeId hidden(DatabaseId id, Table table) {
+    return new MirrorData(branches.store()).started(id).overlay().hidden(table.id());
+  }
+
+  long hiddenDigest(DatabaseId id) {
+    Table table = table(id);
+    return branches.get(() -> branches.store().tree(hidden(id, table), null).digest());
+  }
+
   void drop(DatabaseId id) {
     ask(new BranchRequests.Drop(id, numbers.incrementAndGet()));
   }
@@ -278,13 +306,41 @@ final class ShardPair implements AutoCloseable {
   }
 
   void rebase(DatabaseId id) {
+    assertThat(tryRebase(id)).isEmpty();
+  }
+
+  /** Returns the rows that refused the rebase. */
+  List<Misfit> tryRebase(DatabaseId id) {
     MergeResult merged = diff(id);
-    assertThat(
-            change(
-                id,
-                merged.forBranch(),
-                new SwitchPlan.Anchor(history.size(), merged.forProduction())))
-        .isEmpty();
+    return change(
+        id, merged.forBranch(), new SwitchPlan.Anchor(history.size(), merged.forProduction()));
+  }
+
+  /** Tries a rebase as the catalog does unasked, which must meet no own write in table t. */
+  List<Misfit> tryFollow(DatabaseId id) {
+    MergeResult merged = diff(id);
+    var anchor = new SwitchPlan.Anchor(history.size(), merged.forProduction());
+    return change(
+        id,
+        SwitchPlan.rebase(
+            schema(id).version(), merged.forBranch(), anchor, Set.of(table(id).id())));
+  }
+
+  /** Changes production directly, and returns the change. */
+  SchemaChange alterProduction(String sql) {
+    assertThat(ddl(PRODUCTION, sql)).isEmpty();
+    return history.getLast();
+  }
+
+  void alterProduction(SchemaChange change) {
+    assertThat(change(PRODUCTION, change, null)).isEmpty();
+  }
+
+  /** Commits the delete of a row that was found earlier, whatever the branch shows by now. */
+  void deleteAsFound(DatabaseId id, String found) {
+    RowChange row = row(table(id), found);
+    var delete = new RowChange(row.table(), row.key(), row.after(), null);
+    branches.step(batch -> branches.role.commit(batch, id, List.of(delete), 0));
   }
 
   private MergeResult diff(DatabaseId id) {
@@ -300,7 +356,7 @@ final class ShardPair implements AutoCloseable {
   }
 
   private static SchemaChange net(List<SchemaChange> changes) {
-    return changes.stream().reduce(SchemaChange.NONE, SchemaChange::then);
+    return SchemaChange.net(changes);
   }
 
   private List<Misfit> change(DatabaseId id, SchemaChange change, SwitchPlan.Anchor anchor) {

@@ -134,6 +134,9 @@ class WholeCommitsTest {
     logSecondHalf();
     assertThat(pair.tryCut(late, cut -> new BranchRequests.CreateAt(late, cut, "late", cut, false)))
         .isTrue();
+    assertThat(pair.ask(new BranchRequests.ListNames()).names()).doesNotContain("late");
+    pair.ask(new BranchRequests.Open(late));
+    assertThat(pair.ask(new BranchRequests.Resolve("late"))).isEqualTo(late);
     assertShows(late, AFTER);
     assertShows(branch, AFTER);
   }

@@ -21,6 +21,7 @@ class BranchTest extends CatalogFixture {
     catalog.production.holdsToVoid.set(FakeShards.COUNT + 1);
     catalog.createBranch(admin, "b");
     assertThat(catalog.production.holdsToVoid.get()).isNegative();
+    assertThat(catalog.branches.opened).hasSize(1);
     assertProblem(
         Kind.ALREADY_EXISTS, "already exists", () -> admin.createBranch("b", false, null));
     for (String name : List.of("a b", "a/b", "production", "x".repeat(64))) {

@@ -54,6 +54,7 @@ final class FakeShards {
   volatile long freeDiskBytes = Long.MAX_VALUE;
   final AtomicInteger armsToRefuse = new AtomicInteger();
   final AtomicInteger holdsToVoid = new AtomicInteger();
+  final Set<DatabaseId> opened = ConcurrentHashMap.newKeySet();
   private final Map<Long, Outcome> decisions = new HashMap<>();
   private final Scheduler scheduler;
   private final @Nullable FakeShards production;
@@ -128,6 +129,7 @@ final class FakeShards {
     private final Map<Long, Schema> markers = new ConcurrentHashMap<>();
     private final Map<DatabaseId, BranchOnShard> branches = new HashMap<>();
     private final Map<DatabaseId, Long> steps = new HashMap<>();
+
     private ShardRequests.Notice notice = ShardRequests.Notice.NONE;
     private boolean mirror;
 
@@ -315,6 +317,7 @@ final class FakeShards {
                   pause.branch(),
                   pause.step(),
                   () -> branches.put(pause.branch(), new BranchOnShard(pause.cutId(), true))));
+      serve(BranchRequests.Open.class, open -> done(true, () -> opened.add(open.branch())));
       serve(
           BranchRequests.Resume.class,
           resume ->

@@ -28,6 +28,9 @@ public final class BranchRequests {
   public record CreateAt(DatabaseId branch, long step, String name, long cutId, boolean paused)
       implements Request<Done> {}
 
+  /** Lets clients find a branch, once the catalog has recorded that its cut was true. */
+  public record Open(DatabaseId branch) implements Request<Done> {}
+
   /** Sent before the cut is made, and again with a new cut id if that one was void. */
   public record PauseAt(DatabaseId branch, long step, long cutId) implements Request<Done> {}
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One schema switch of one database, from a schema version to the next.
  *
  * @param anchor for a branch, its whole definition after the switch; null for production
- * @param mustBeEmpty the tables in which any row stops the switch, if there are such
+ * @param mustBeEmpty the tables in which any row stops the switch, if there are such. On a branch,
+ *     only own writes count.
  * @param discardsOwnRows true if the switch is a branch's reset
  * @param defersBuild true if a branch swaps as soon as it knows that its rows fit, and builds its
  *     tables afterwards
@@ -47,6 +48,13 @@ public record SwitchPlan(
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
     return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null, true, null);
+  }
+
+  /** Returns a branch's rebase, which no own write to some of its tables may precede. */
+  public static SwitchPlan rebase(
+      long fromVersion, SchemaChange change, Anchor anchor, Set<TableId> unwritten) {
+    return new SwitchPlan(
+        fromVersion, change, anchor, unwritten, null, null, true, null, true, null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
@@ -109,6 +117,19 @@ public record SwitchPlan(
     return mustBeEmpty != null && mustBeEmpty.contains(table);
   }
 
-  /** A branch's schema, as edits to one version of production's. */
-  public record Anchor(long productionVersion, SchemaChange edits) {}
+  /**
+   * A branch's schema, as edits to one version of production's.
+   *
+   * @param shortcuts true if a value goes straight from production's later type to the branch's.
+   *     Replicas must agree on that, also where one replays a plan of a release that knew none.
+   */
+  public record Anchor(long productionVersion, SchemaChange edits, @Nullable Boolean shortcuts) {
+    public Anchor(long productionVersion, SchemaChange edits) {
+      this(productionVersion, edits, true);
+    }
+
+    public boolean takesShortcuts() {
+      return Boolean.TRUE.equals(shortcuts);
+    }
+  }
 }

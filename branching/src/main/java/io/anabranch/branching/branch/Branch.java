@@ -11,13 +11,16 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +49,12 @@ public record Branch(
    *
    * @param base null until the mirror has reached the anchor's version
    * @param live whether the base follows the mirror, and so ends the hold
-   * @param newKeys for the tables that have another production key in this base than in the present
-   *     one, how production changed their rows
+   * @param newKeys the {@link KeyChange#ofRow}s of a switch that 0.2.0 planned
    * @param defersBuild true if it swaps to interim tables where it can
+   * @param keyChanges for the tables whose rows in this base do not tell their present identities,
+   *     how the hidden keys become the keys of those rows
+   * @param refused true if the new schema cannot be computed from production's rows. The base is
+   *     empty then, and the switch never swaps.
    */
   public record Pending(
       SchemaChange change,
@@ -57,7 +63,50 @@ public record Branch(
       @Nullable Base base,
       boolean live,
       Map<TableId, RowMapping> newKeys,
-      @Nullable Boolean defersBuild) {}
+      @Nullable Boolean defersBuild,
+      @Nullable Map<TableId, KeyChange> keyChanges,
+      @Nullable Boolean refused) {
+    Pending on(@Nullable Base next, boolean isLive, boolean isRefused) {
+      return new Pending(
+          change,
+          anchor,
+          overlay,
+          next,
+          isLive,
+          Map.of(),
+          defersBuild,
+          null,
+          isRefused ? true : null);
+    }
+
+    Pending with(Overlay next, Map<TableId, KeyChange> changes) {
+      return new Pending(change, anchor, next, base, live, Map.of(), defersBuild, changes, refused);
+    }
+
+    Optional<KeyChange> keyChange(TableId table) {
+      return keyChanges != null
+          ? Optional.ofNullable(keyChanges.get(table))
+          : Optional.ofNullable(newKeys.get(table)).map(rows -> new KeyChange(rows, null));
+    }
+
+    boolean isRefused() {
+      return Boolean.TRUE.equals(refused);
+    }
+  }
+
+  Branch with(Overlay nextOverlay, @Nullable Pending nextPending) {
+    return new Branch(
+        startPosition,
+        cutId,
+        paused,
+        anchor,
+        nextOverlay,
+        fed,
+        hold,
+        catchUp,
+        nextPending,
+        keepsRows);
+  }
 
   public Schema schema() {
     return overlay.rows().schema();
@@ -69,6 +118,20 @@ public record Branch(
 
   public Trees baseTrees(StoreReader store) {
     return hold != null ? hold.trees(store) : Trees.live(store);
+  }
+
+  /** Returns the version of production's schema whose key a table's hidden keys are. */
+  long identityVersion(TableId table) {
+    BaseTable rows = base().tables().get(table);
+    return overlay.identities() == null && rows != null
+        ? base().productionVersion()
+        : Objects.requireNonNullElse(
+            overlay.identity(table, rows).version(), anchor.productionVersion());
+  }
+
+  /** Returns a table as clients see it. */
+  public TableReader table(TableId table, StoreReader store) {
+    return OverlaidReader.open(table, overlay, base(), baseTrees(store), store);
   }
 
   public BranchRequests.Feeding feeding() {
@@ -158,26 +221,16 @@ public record Branch(
 
   /** Applies a commit made on the branch. Only the overlay is written. */
   public void write(Batch batch, StoreReader store, List<RowChange> changes) {
-    Trees trees = baseTrees(store);
+    Map<TableId, HiddenKeys> hidden = new HashMap<>();
     for (RowChange change : changes) {
       TreeId rows = overlay.rows().placement(change.table()).rows();
       Bytes before = batch.get(rows, change.key());
       if (before != null || change.after() != null) {
         batch.write(rows, change.key(), before, change.after());
       }
-      BaseTable base = base().tables().get(change.table());
-      if (base != null) {
-        TreeId hidden = overlay.hidden(change.table());
-        for (Bytes sourceKey : base.sourceKeys(change.key(), trees)) {
-          hide(batch, hidden, sourceKey);
-        }
-      }
-    }
-  }
-
-  static void hide(Batch batch, TreeId hidden, Bytes sourceKey) {
-    if (batch.get(hidden, sourceKey) == null) {
-      batch.write(hidden, sourceKey, null, Bytes.EMPTY);
+      hidden
+          .computeIfAbsent(change.table(), table -> new HiddenKeys(this, table, store))
+          .note(batch, change, before != null);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
@@ -32,8 +33,7 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
 
   @Override
   public TableReader table(TableId table, StoreReader store) {
-    return OverlaidReader.open(
-        table, branch.overlay(), branch.base(), branch.baseTrees(store), store);
+    return branch.table(table, store);
   }
 
   @Override
@@ -84,6 +84,17 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
 
   @Override
   public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
+    for (Table table : schema().tables()) {
+      if (plan.requiresEmpty(table.id()) && branch.overlay().count(table.id(), store) > 0) {
+        var written =
+            new Misfit(
+                table.name(),
+                List.of(),
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the branch has written to table \"%s\" meanwhile".formatted(table.name()));
+        return new Misfit.Listing(1, List.of(written));
+      }
+    }
     return new PendingView(branch, store).misfits(limit);
   }
 

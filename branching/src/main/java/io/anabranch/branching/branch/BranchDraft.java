@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class BranchDraft {
   private final ChangeContext context;
   private final Branch original;
+  private final Identities identities;
   private long startPosition;
   private long cutId;
   private boolean paused;
@@ -55,6 +56,7 @@ public final class BranchDraft {
   public BranchDraft(ChangeContext context, Branch branch) {
     this.context = context;
     original = branch;
+    identities = new Identities(context);
     startPosition = branch.startPosition();
     cutId = branch.cutId();
     paused = branch.paused();
@@ -66,9 +68,13 @@ public final class BranchDraft {
     pending = branch.pending();
   }
 
-  /** Returns a branch with the mirror's schema and no edits. It needs no tree to be built. */
-  public static Branch unedited(ChangeContext context, Tables mirror) {
-    SwitchPlan.Anchor anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE);
+  /**
+   * Returns a branch with the mirror's schema and no edits. It needs no tree to be built.
+   *
+   * @param shortcuts as in {@link SwitchPlan.Anchor}
+   */
+  public static Branch unedited(ChangeContext context, Tables mirror, @Nullable Boolean shortcuts) {
+    var anchor = new SwitchPlan.Anchor(mirror.schema().version(), SchemaChange.NONE, shortcuts);
     Schema schema = Hidden.strip(mirror.schema());
     Base base =
         context.plan(context.livePlanner(false), mirror, anchor, schema, Map.of()).orElseThrow();
@@ -122,7 +128,9 @@ public final class BranchDraft {
             null,
             false,
             Map.of(),
-            defersBuild);
+            defersBuild,
+            null,
+            null);
   }
 
   /** From now on, copies no table whose change leaves the stored bytes as they are. */
@@ -138,7 +146,8 @@ public final class BranchDraft {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
     overlay =
-        new Overlay(done.overlay().rows().promote(context.draft()), done.overlay().hidden(), null)
+        done.overlay()
+            .promote(context.draft())
             .with(overlay.backfills().across(done.change(), anchor.edits(), done.anchor().edits()));
     anchor = done.anchor();
     fed = done.live() ? base : null;
@@ -261,10 +270,12 @@ public final class BranchDraft {
                 built.orElse(present),
                 swap,
                 change,
-                production)
+                production,
+                anchor)
             : Optional.empty();
     return inPlace.or(() ->
-        built.flatMap(table -> Repointing.across(context, table, swap, change, production.rows())));
+        built.flatMap(
+            table -> Repointing.across(context, table, swap, change, production.rows(), anchor)));
   }
 
   /**
@@ -324,8 +335,13 @@ public final class BranchDraft {
             catchUp,
             planned,
             keepsRows ? true : null);
-    HiddenKeys.carryOver(context, original, next);
-    return next;
+    next = next.with(identities.settle(original, next), planned);
+    return planned == null ? next : next.with(next.overlay(), identities.plan(next, planned));
+  }
+
+  /** Returns the trees of hidden keys that {@link #finish} translated by production's rows. */
+  public Set<TreeId> carriedByRows() {
+    return identities.carriedByRows();
   }
 
   private Base withTargets(Base base, TablePlanner planner, Branch.@Nullable Pending change) {
@@ -353,36 +369,26 @@ public final class BranchDraft {
   /** Such a switch may be armed already, so it must stay able to swap. */
   private boolean switchesOnHold() {
     Branch.Pending earlier = original.pending();
-    return earlier != null && earlier.base() != null && !earlier.live();
+    return earlier != null && earlier.base() != null && !earlier.live() && !earlier.isRefused();
   }
 
   private Branch.Pending plan(Branch.Pending change, Tables mirror, boolean staysHeld) {
-    Optional<Base> live = Optional.empty();
-    Optional<Base> held = Optional.empty();
-    if (mirror.schema().version() >= change.anchor().productionVersion()) {
-      if (!staysHeld) {
-        live = plan(change, context.livePlanner(keepsRows), mirror, fed, true);
-      }
-      if (live.isEmpty() && hold != null) {
-        held =
-            plan(
-                change,
-                hold.planner(context.draft(), keepsRows),
-                hold.mirror(),
-                hold.base(),
-                false);
-      }
+    if (mirror.schema().version() < change.anchor().productionVersion()) {
+      return change.on(null, false, false);
     }
-    Base next = live.orElse(held.orElse(null));
-    Base present = hold != null ? hold.base() : Objects.requireNonNull(fed);
-    return new Branch.Pending(
-        change.change(),
-        change.anchor(),
-        change.overlay(),
-        next,
+    Optional<Base> live =
+        staysHeld
+            ? Optional.empty()
+            : plan(change, context.livePlanner(keepsRows), mirror, fed, true);
+    Optional<Base> next = live;
+    if (live.isEmpty() && hold != null) {
+      next =
+          plan(change, hold.planner(context.draft(), keepsRows), hold.mirror(), hold.base(), false);
+    }
+    return change.on(
+        next.orElseGet(() -> new Base(mirror.schema().version(), Map.of())),
         live.isPresent(),
-        next == null ? Map.of() : HiddenKeys.newKeys(context.history(), present, next),
-        change.defersBuild());
+        next.isEmpty());
   }
 
   private Optional<Base> plan(

@@ -5,6 +5,7 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Production's schema changes that this mirror has seen, each under the version that it started
@@ -48,20 +48,26 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
     return Optional.of(undone);
   }
 
-  /** Returns the tables whose keys production changed between two bases. */
-  public Set<TableId> rekeyed(Base before, Base after) {
-    return HiddenKeys.newKeys(this, before, after).keySet();
+  /** Works out afresh how a table's production rows give the keys by which a branch hides them. */
+  public Optional<RowMapping> identityOf(Branch branch, TableId table, BaseTable base) {
+    Layout layout = base.source().layout();
+    return span(branch.base().productionVersion(), branch.identityVersion(table))
+        .key(table, layout)
+        .map(key -> key.reading(layout));
   }
 
-  /** Returns the net change from one version to a later one. */
-  SchemaChange between(long from, long to) {
+  /** Returns the way from one version to another, which may be the earlier one. */
+  Span span(long from, long to) {
+    if (from > to) {
+      return new Span(visible(to, from), true);
+    }
     // Rows from before a revert have the hidden values that it brings back.
-    return Reversal.cancelPairs(
+    return new Span(
+        Reversal.cancelPairs(
             changes.subMap(from, to).values().stream()
                 .map(change -> change.reversal() == null ? StoredChanges.visible(change) : change)
-                .toList())
-        .stream()
-        .reduce(SchemaChange.NONE, SchemaChange::then);
+                .toList()),
+        false);
   }
 
   /**
@@ -75,36 +81,44 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
   /**
    * Returns, for each table of a branch that production has at a version, how production's rows
    * become the branch's. Changes made after the branch's anchor are undone on the row; if one
-   * cannot be, there is no answer.
+   * cannot be, or they add up to too large an expression, there is no answer.
    */
   Optional<Map<TableId, RowMapping>> mappings(
       long version, SwitchPlan.Anchor anchor, Schema branch) {
-    long anchored = anchor.productionVersion();
-    SchemaChange forward =
-        version < anchored ? between(version, anchored).then(anchor.edits()) : anchor.edits();
-    List<SchemaChange> undone = version > anchored ? visible(anchored, version) : List.of();
+    Span span = span(version, anchor.productionVersion());
     Map<TableId, RowMapping> mappings = new HashMap<>();
     for (Table table : branch.tables()) {
-      TableChange edit = forward.find(table.id()).orElse(null);
-      List<TableChange> later =
-          undone.stream().flatMap(change -> change.find(table.id()).stream()).toList();
-      if (edit instanceof TableChange.Created
-          || !later.stream().allMatch(TableChange.Altered.class::isInstance)) {
+      TableChange edit = anchor.edits().find(table.id()).orElse(null);
+      if (edit instanceof TableChange.Created || !span.keeps(table.id())) {
         continue;
       }
-      RowMapping mapping =
+      RowMapping edited =
           edit instanceof TableChange.Altered altered
               ? altered.rows()
               : RowMapping.identity(table.layout());
-      Optional<List<Undone>> merges = undo(table.id(), undone);
-      if (merges.isEmpty()) {
+      Optional<RowMapping> mapping =
+          span.backward()
+              ? undone(table.id(), span, edited, anchor)
+              : span.redone(table.id(), edited);
+      if (mapping.isEmpty()) {
         return Optional.empty();
       }
-      for (Undone merge : merges.get()) {
-        mapping = merge.back().then(mapping);
-      }
-      mappings.put(table.id(), mapping);
+      mappings.put(table.id(), mapping.get());
     }
     return Optional.of(mappings);
+  }
+
+  private static Optional<RowMapping> undone(
+      TableId table, Span span, RowMapping edited, SwitchPlan.Anchor anchor) {
+    Optional<List<Undone>> merges = undo(table, span.changes());
+    // Once production has dropped a column of the old key, nothing tells the branch's rows apart.
+    if (merges.isEmpty() || span.key(table, edited.from()).isEmpty()) {
+      return Optional.empty();
+    }
+    Optional<RowMapping> mapping = Optional.of(edited);
+    for (Undone merge : merges.get()) {
+      mapping = mapping.flatMap(later -> new WayBack(merge.back(), anchor).then(later));
+    }
+    return mapping;
   }
 }

@@ -12,6 +12,7 @@ import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -36,28 +37,29 @@ final class InPlaceRepointing {
   private final TableChange.Altered change;
   private final Placement production;
   private final RowMapping.Inverse back;
-  private final Map<ColumnId, Expr> oldValues;
+  private final WayBack way;
 
   /** Takes production's trees as they are after the swap. */
   InPlaceRepointing(
       ChangeContext context,
       TableChange.Altered change,
       Placement production,
-      RowMapping.Inverse back) {
+      RowMapping.Inverse back,
+      SwitchPlan.Anchor anchor) {
     this.context = context;
     this.change = change;
     this.production = production;
     this.back = back;
-    oldValues = back.rows().valuesById();
+    way = new WayBack(back.rows(), anchor);
   }
 
   /** Returns nothing, and changes nothing, if some tree would be wrong. */
   Optional<BaseTable> carry(Table table, BaseTable base) {
-    Set<ColumnId> read = Repointing.read(base.mapping());
-    if (!Collections.disjoint(back.lost(), read)) {
+    Set<ColumnId> read = base.mapping().columnsRead();
+    RowMapping mapping = way.thenUnchanged(base.mapping()).orElse(null);
+    if (mapping == null || !Collections.disjoint(back.lost(), read)) {
       return Optional.empty();
     }
-    RowMapping mapping = back.rows().then(base.mapping());
     Placement placement = base.placement();
     Map<TreeId, TreeDef> redefined = new TreeMap<>(ForestDraft.BY_ID);
     for (TreeId tree : placement.trees()) {
@@ -75,7 +77,7 @@ final class InPlaceRepointing {
     }
     redefined.forEach(context.draft()::define);
     List<Placement.Guard> guards = new ArrayList<>(placement.guards());
-    guards.addAll(newGuards(table, read));
+    guards.addAll(newGuards(table, read, mapping));
     return Optional.of(
         new BaseTable(
             change.after(),
@@ -122,7 +124,7 @@ final class InPlaceRepointing {
    * Returns guards for the rows that the old types cannot hold, or that overflow them in a check
    * which production enforces. Every row had those types until now, so none needs a scan.
    */
-  private List<Placement.Guard> newGuards(Table table, Set<ColumnId> read) {
+  private List<Placement.Guard> newGuards(Table table, Set<ColumnId> read, RowMapping mapping) {
     Placer placer =
         new Placer(rule -> {
           TreeId tree = context.draft().derive(rule);
@@ -132,7 +134,12 @@ final class InPlaceRepointing {
     Stream<Expr> values =
         change.before().columns().stream()
             .filter(column -> read.contains(column.id()))
-            .map(column -> undone(column.reference()));
+            .map(column -> undone(column.reference()))
+            // A step that was joined with an earlier one is watched by that one's guard.
+            .filter(step ->
+                !step.type().isEnum()
+                    || !way.anchor().takesShortcuts()
+                    || mapping.values().stream().flatMap(Exprs::walk).anyMatch(step::equals));
     Stream<Expr> checks =
         change.before().checks().stream()
             .filter(check -> table.checks().stream().anyMatch(own -> own.id() == check.id()))
@@ -145,6 +152,6 @@ final class InPlaceRepointing {
   }
 
   private Expr undone(Expr overOldRows) {
-    return Exprs.substitute(overOldRows, oldValues);
+    return way.restate(overOldRows);
   }
 }

@@ -15,7 +15,9 @@ import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +34,14 @@ final class OverlaidReader implements TableReader {
   private final BaseTable base;
   private final PlacedReader baseRows;
   private final Trees trees;
-  private final boolean keepsKey;
+  private final boolean hidesOwnKeys;
+  private final Function<Bytes, Optional<Bytes>> identities;
 
   /**
    * Opens a table.
    *
-   * @param rekeyed the hidden keys, if the overlay still holds them under an earlier production key
+   * @param rekeyed the source keys of the hidden rows, if the overlay's identities cannot be had
+   *     from these rows
    */
   OverlaidReader(
       TableId table,
@@ -55,7 +59,9 @@ final class OverlaidReader implements TableReader {
     this.trees = trees;
     this.table = overlay.rows().schema().table(table);
     baseRows = base.reader(this.table, trees);
-    keepsKey = base.keepsKey();
+    RowIdentity identity = overlay.identity(table, base);
+    hidesOwnKeys = identity.isOwnKey();
+    identities = hidesRows ? identity.ofSource(base, trees) : _ -> Optional.empty();
   }
 
   static TableReader open(
@@ -80,7 +86,7 @@ final class OverlaidReader implements TableReader {
   @Override
   public RowCursor scan(KeyRange range, boolean reverse) {
     RowCursor rows = baseRows.scan(range, reverse);
-    if (hidesRows && keepsKey && rekeyed == null) {
+    if (hidesRows && hidesOwnKeys) {
       JoinedCursor joined = new JoinedCursor(hidden.scan(range, reverse), rows, reverse);
       rows = new MappedCursor(joined, _ -> joined.left() == null ? joined.right() : null);
     } else if (hidesRows) {
@@ -114,14 +120,17 @@ final class OverlaidReader implements TableReader {
   boolean hidesSource(Bytes sourceKey) {
     return rekeyed != null
         ? rekeyed.contains(sourceKey)
-        : hidesRows && hidden.get(sourceKey) != null;
+        : identities.apply(sourceKey).map(hidden::get).isPresent();
   }
 
   private boolean isHidden(Bytes key) {
     if (!hidesRows) {
       return false;
     }
-    List<Bytes> sources = keepsKey ? List.of(key) : base.sourceKeys(key, trees);
+    if (hidesOwnKeys) {
+      return hidden.get(key) != null;
+    }
+    List<Bytes> sources = base.sourceKeys(key, trees);
     return !sources.isEmpty() && hidesSource(sources.getFirst());
   }
 }

@@ -22,16 +22,23 @@ import org.jspecify.annotations.Nullable;
  * A branch's own writes.
  *
  * @param rows the rows written on the branch, in tables like any other
- * @param hidden for each table, the production keys of the rows that the branch replaced or deleted
+ * @param hidden for each table, the identities of the production rows that the branch replaced or
+ *     deleted
  * @param noted the keyless updates among those writes, or null for none
+ * @param identities of the tables whose two sides do not share the anchor's key. It is null in what
+ *     0.2.0 stored, where each identity is the key of the production rows that the branch reads.
  */
-public record Overlay(Tables rows, Map<TableId, TreeId> hidden, @Nullable Backfills noted) {
+public record Overlay(
+    Tables rows,
+    Map<TableId, TreeId> hidden,
+    @Nullable Backfills noted,
+    @Nullable Map<TableId, RowIdentity> identities) {
   private static final Layout KEYS_ONLY = new Layout(List.of(), List.of());
 
   static Overlay create(ForestDraft draft, Schema schema) {
     Map<TableId, TreeId> hidden = new HashMap<>();
     schema.tables().forEach(table -> hidden.put(table.id(), draft.root(KEYS_ONLY)));
-    return new Overlay(Tables.create(draft, schema), hidden, null);
+    return new Overlay(Tables.create(draft, schema), hidden, null, Map.of());
   }
 
   Overlay shadow(ForestDraft draft, SchemaChange change) {
@@ -46,7 +53,26 @@ public record Overlay(Tables rows, Map<TableId, TreeId> hidden, @Nullable Backfi
         }
       }
     }
-    return new Overlay(rows.shadow(draft, change), next, null);
+    return new Overlay(rows.shadow(draft, change), next, null, Map.of());
+  }
+
+  /** Returns this overlay with the shadows of its rows as roots. */
+  Overlay promote(ForestDraft draft) {
+    return new Overlay(rows.promote(draft), hidden, noted, identities);
+  }
+
+  /** Returns what a table's hidden keys are, given the production rows that it lies over. */
+  public RowIdentity identity(TableId table, @Nullable BaseTable base) {
+    if (identities != null) {
+      return identities.getOrDefault(table, RowIdentity.SHARED_KEY);
+    }
+    return base == null || base.keepsKey() ? RowIdentity.SHARED_KEY : RowIdentity.SOURCE_KEY;
+  }
+
+  Overlay with(Map<TableId, RowIdentity> all) {
+    Map<TableId, RowIdentity> unusual = new HashMap<>(all);
+    unusual.values().removeIf(RowIdentity.SHARED_KEY::equals);
+    return new Overlay(rows, hidden, noted, unusual);
   }
 
   public Backfills backfills() {
@@ -54,7 +80,8 @@ public record Overlay(Tables rows, Map<TableId, TreeId> hidden, @Nullable Backfi
   }
 
   Overlay with(Backfills backfills) {
-    return new Overlay(rows, hidden, backfills.equals(Backfills.NONE) ? null : backfills);
+    return new Overlay(
+        rows, hidden, backfills.equals(Backfills.NONE) ? null : backfills, identities);
   }
 
   public TreeId hidden(TableId table) {
@@ -72,14 +99,17 @@ public record Overlay(Tables rows, Map<TableId, TreeId> hidden, @Nullable Backfi
     return countByTable(store).values().stream().mapToLong(Long::longValue).sum();
   }
 
+  long count(TableId table, StoreReader store) {
+    return Math.max(
+        store.tree(rows.placement(table).rows(), null).count(),
+        store.tree(hidden(table), null).count());
+  }
+
   /** Counts them by the name of each table that has any. */
   public Map<String, Long> countByTable(StoreReader store) {
     Map<String, Long> counts = new HashMap<>();
     for (Table table : rows.schema().tables()) {
-      long count =
-          Math.max(
-              store.tree(rows.placement(table.id()).rows(), null).count(),
-              store.tree(hidden(table.id()), null).count());
+      long count = count(table.id(), store);
       if (count > 0) {
         counts.put(table.name(), count);
       }

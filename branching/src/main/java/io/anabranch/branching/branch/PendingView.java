@@ -2,16 +2,17 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
+import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -21,6 +22,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,14 +30,24 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A branch as its pending switch will leave it, and the rows that stop the switch. As in
  * PostgreSQL, those are rows that users can see and that do not fit. A production row that the
- * branch has replaced, or that is a misfit already, stops nothing.
+ * branch has replaced stops nothing, and neither does a misfit that it is already.
  */
 final class PendingView {
+  private static final Misfit UNPLANNED =
+      new Misfit(
+          "",
+          List.of(),
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the branch's schema could not be computed from production's rows, since its conversions"
+              + " and those of later merges add up to too large an expression; rebase the branch first");
+
   private final Branch branch;
   private final Branch.Pending pending;
   private final Base base;
@@ -57,15 +69,24 @@ final class PendingView {
         : overlaid(table, after);
   }
 
-  /** The swap translates the hidden keys to a new production key; until then it is done here. */
+  /** The swap translates the hidden keys to a new identity; until then it is done here. */
   private OverlaidReader overlaid(TableId table, BaseTable after) {
-    RowMapping newKey = pending.newKeys().get(table);
-    Set<Bytes> rekeyed = newKey == null ? null : HiddenKeys.translate(branch, table, newKey, store);
+    KeyChange change = pending.keyChange(table).orElse(null);
+    if (change == null) {
+      return new OverlaidReader(table, pending.overlay(), after, trees, store, null);
+    }
+    Set<Bytes> rekeyed = new HashSet<>();
+    if (change.ofRow() != null || change.ofKey() != null) {
+      new HiddenKeys(branch, table, store).translate(change, rekeyed::add);
+    }
     return new OverlaidReader(table, pending.overlay(), after, trees, store, rekeyed);
   }
 
   /** Lists the first misfits. The count stops at the limit too. */
   Misfit.Listing misfits(int limit) {
+    if (pending.isRefused()) {
+      return new Misfit.Listing(1, List.of(UNPLANNED));
+    }
     List<Misfit> found = new ArrayList<>();
     Predicate<Misfit> report = misfit -> found.add(misfit) && found.size() < limit;
     for (TableChange change : pending.change().tables()) {
@@ -93,16 +114,18 @@ final class PendingView {
     OverlaidReader reader = overlaid(table.id(), after);
     TableMisfits production = after.misfits(table, trees);
     if (production.any()) {
-      Predicate<Bytes> known = knownMisfits(change.before());
+      Predicate<TableMisfits.Found> known = knownMisfits(change, after);
       production.visit(misfit ->
-          known.test(misfit.sourceKey())
+          known.test(misfit)
               || !shows(misfit, table, reader)
               || report.test(production.describe(misfit)));
     }
     searchCollisions(change, reader, report);
   }
 
-  private Predicate<Bytes> knownMisfits(Table before) {
+  /** A misfit that shows must fit what the switch adds, like any other row that shows. */
+  private Predicate<TableMisfits.Found> knownMisfits(TableChange.Altered change, BaseTable after) {
+    Table before = change.before();
     BaseTable present = branch.base().tables().get(before.id());
     if (present == null) {
       return _ -> false;
@@ -112,23 +135,58 @@ final class PendingView {
     if (!misfits.any()) {
       return _ -> false;
     }
-    if (present.placement().rows().equals(present.sourceRows())) {
-      // The rows are production's own, so each has its key there, even one that cannot be
-      // converted.
-      return key -> misfits.contains(key, () -> Optional.of(key));
-    }
     TreeReader sourceRows = presentTrees.open(present.sourceRows());
-    Translator translator = new Translator(present.mapping());
-    return key ->
-        misfits.contains(
-            key,
-            () ->
-                Optional.ofNullable(sourceRows.get(key))
-                    .map(row -> translator.translate(row).key()));
+    Function<Bytes, Optional<Bytes>> keys = RowIdentity.keysBy(present.mapping());
+    // Where the rows are production's own, each has its key there, even one that cannot be
+    // converted.
+    Function<Bytes, Optional<Bytes>> keyOf =
+        present.placement().rows().equals(present.sourceRows())
+            ? Optional::of
+            : source -> Optional.ofNullable(sourceRows.get(source)).flatMap(keys);
+    TreeReader storedRows = presentTrees.open(present.placement().rows());
+    TableReader shownBefore = present.ownReader(before, presentTrees);
+    TableReader shownAfter = after.ownReader(change.after(), trees);
+    return misfit -> {
+      Bytes source = misfit.sourceKey();
+      if (!misfits.contains(source, () -> keyOf.apply(source))) {
+        return false;
+      }
+      boolean showed =
+          !storedRows.isMisfit(source) && keyOf.apply(source).map(shownBefore::get).isPresent();
+      return !showed
+          || (misfit.key() != null
+              && shownAfter.get(misfit.key()) != null
+              && !breaksNewRule(misfit, change));
+    };
   }
 
-  private static boolean shows(TableMisfits.Found misfit, Table table, OverlaidReader reader) {
-    if (reader.hidesSource(misfit.sourceKey())) {
+  private static boolean breaksNewRule(TableMisfits.Found misfit, TableChange.Altered change) {
+    Table before = change.before();
+    Table after = change.after();
+    if (misfit.index() != null) {
+      return before.findIndex(misfit.index().id()).isEmpty();
+    }
+    return Stream.concat(
+            after.columns().stream()
+                .filter(column -> before.findColumn(column.id()).filter(Column::notNull).isEmpty())
+                .map(column -> Placer.reasonOf(after, column)),
+            after.checks().stream()
+                .filter(check -> before.checks().stream().noneMatch(old -> old.id() == check.id()))
+                .map(check -> Placer.reasonOf(after, check)))
+        .anyMatch(misfit.reason()::equals);
+  }
+
+  private static boolean shows(
+      TableMisfits.Found misfit,
+      Table table,
+      OverlaidReader
+          reader) { // Of rows that collide on the key only one can show, even if the branch has
+    // deleted it.
+    if (misfit.key() == null && misfit.state() == SqlState.UNIQUE_VIOLATION) {
+      return true;
+    }
+    if (reader.hidesSource(misfit.sourceKey())
+        || (misfit.key() != null && !reader.showsProductionAt(misfit.key()))) {
       return false;
     }
     Index index = misfit.index();
@@ -181,9 +239,7 @@ final class PendingView {
 
   /** Tells whether an own row shared its value in a unique index before the switch too. */
   private BiPredicate<Index, Bytes> knownDuplicates(Table before) {
-    TableReader present =
-        OverlaidReader.open(
-            before.id(), branch.overlay(), branch.base(), branch.baseTrees(store), store);
+    TableReader present = branch.table(before.id(), store);
     return (next, key) -> {
       Bytes row = present.get(key);
       return row != null

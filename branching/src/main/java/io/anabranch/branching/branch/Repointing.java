@@ -7,11 +7,11 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.Collections;
@@ -38,7 +38,8 @@ final class Repointing {
       BaseTable table,
       SchemaChange swap,
       TableChange.Altered change,
-      TreeId newRoot) {
+      TreeId newRoot,
+      SwitchPlan.Anchor anchor) {
     Placement placement = table.placement();
     if (relaxesConstraints(change) || (setsRowsAside(table) && dropsUniqueness(change))) {
       return Optional.empty();
@@ -64,22 +65,20 @@ final class Repointing {
             : RowMapping.identity(change.before().layout());
     Optional<RowMapping.Inverse> inverse =
         swap.inverseOf(change)
-            .filter(
-                back -> change.rows().keepsKey() && Collections.disjoint(back.lost(), read(stored)))
+            .filter(back ->
+                change.rows().keepsKey() && Collections.disjoint(back.lost(), stored.columnsRead()))
             .filter(back ->
                 table.projection() == null
-                    || read(table.mapping()).containsAll(fallible(back.rows())));
-    return inverse.map(back -> {
-      context
-          .draft()
-          .define(placement.rows(), new TreeDef.Rows(newRoot, null, back.rows().then(stored)));
-      return new BaseTable(
-          change.after(),
-          newRoot,
-          back.rows().then(table.mapping()),
-          table.projection(),
-          placement);
-    });
+                    || table.mapping().columnsRead().containsAll(fallible(back.rows())));
+    Optional<WayBack> way = inverse.map(back -> new WayBack(back.rows(), anchor));
+    Optional<RowMapping> rows = way.flatMap(back -> back.thenUnchanged(stored));
+    Optional<RowMapping> mapping = way.flatMap(back -> back.thenUnchanged(table.mapping()));
+    if (rows.isEmpty() || mapping.isEmpty()) {
+      return Optional.empty();
+    }
+    context.draft().define(placement.rows(), new TreeDef.Rows(newRoot, null, rows.get()));
+    return Optional.of(
+        new BaseTable(change.after(), newRoot, mapping.get(), table.projection(), placement));
   }
 
   /**
@@ -94,7 +93,8 @@ final class Repointing {
       BaseTable base,
       SchemaChange swap,
       TableChange.Altered change,
-      Placement production) {
+      Placement production,
+      SwitchPlan.Anchor anchor) {
     if (table.equals(change.after()) && base.mapping().equals(change.rows())) {
       RowMapping same = RowMapping.identity(table.layout());
       return Optional.of(new BaseTable(table, production.rows(), same, null, production));
@@ -105,8 +105,8 @@ final class Repointing {
       return Optional.empty();
     }
     return swap.inverseOf(change)
-        .flatMap(
-            back -> new InPlaceRepointing(context, change, production, back).carry(table, base));
+        .flatMap(back ->
+            new InPlaceRepointing(context, change, production, back, anchor).carry(table, base));
   }
 
   /** A constraint that production stops enforcing needs a guard that the branch does not have. */
@@ -128,12 +128,6 @@ final class Repointing {
   private static boolean dropsUniqueness(TableChange.Altered change) {
     return change.before().indexes().stream()
         .anyMatch(index -> index.unique() && change.after().findIndex(index.id()).isEmpty());
-  }
-
-  static Set<ColumnId> read(RowMapping mapping) {
-    return mapping.values().stream()
-        .flatMap(value -> Exprs.columns(value).stream())
-        .collect(Collectors.toSet());
   }
 
   /**

@@ -10,13 +10,36 @@ import org.jspecify.annotations.Nullable;
  * @param step the last of the catalog's steps that was taken
  * @param order what is to happen at a coming cut
  * @param branch null until the branch has started
+ * @param closed true until the catalog has accepted the branch's cut. Until then it may be started
+ *     anew, so no client must find it.
  */
 public record BranchEntry(
-    DatabaseId id, String name, long step, @Nullable CutOrder order, @Nullable Branch branch) {
+    DatabaseId id,
+    String name,
+    long step,
+    @Nullable CutOrder order,
+    @Nullable Branch branch,
+    @Nullable Boolean closed) {
   /** Start the branch, pause it, or both, at a cut's marker. */
   public record CutOrder(long cutId, boolean start, boolean pause) {}
 
+  public boolean isOpen() {
+    return branch != null && !Boolean.TRUE.equals(closed);
+  }
+
   BranchEntry with(Branch next) {
-    return new BranchEntry(id, name, step, order, next);
+    return new BranchEntry(id, name, step, order, next, closed);
+  }
+
+  BranchEntry at(long nextStep, @Nullable CutOrder nextOrder) {
+    return new BranchEntry(id, name, nextStep, nextOrder, branch, closed);
+  }
+
+  BranchEntry withoutOrder() {
+    return at(step, null);
+  }
+
+  BranchEntry opened() {
+    return new BranchEntry(id, name, step, order, branch, null);
   }
 }

@@ -69,10 +69,23 @@ public sealed interface MirrorCommand {
   @WireTag(0x4b17e2)
   record Built(DatabaseId branch, Set<TreeId> trees) implements MirrorCommand {}
 
-  /** Leaves an order for a coming cut. Only one that starts the branch names it. */
+  /**
+   * Leaves an order for a coming cut. Only one that starts the branch names it.
+   *
+   * @param closed true if an {@link Open} will follow, which 0.2.0 did not send
+   */
   @WireTag(0xfc2471)
-  record Order(DatabaseId branch, long step, @Nullable String name, BranchEntry.CutOrder order)
+  record Order(
+      DatabaseId branch,
+      long step,
+      @Nullable String name,
+      BranchEntry.CutOrder order,
+      @Nullable Boolean closed)
       implements MirrorCommand {}
+
+  /** Lets clients find a branch that has started. */
+  @WireTag(0x3e91d4)
+  record Open(DatabaseId branch) implements MirrorCommand {}
 
   /** Ends a pause. */
   @WireTag(0x69065b)

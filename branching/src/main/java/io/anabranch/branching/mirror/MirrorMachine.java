@@ -83,6 +83,12 @@ public final class MirrorMachine {
         }
       }
       case MirrorCommand.Order order -> order(batch, order);
+      case MirrorCommand.Open(DatabaseId id) -> {
+        BranchEntry entry = data.entry(id);
+        if (entry != null) {
+          data.put(batch, entry.opened());
+        }
+      }
       case MirrorCommand.Resume(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::resume);
       case MirrorCommand.Reset(DatabaseId id, long step) ->
@@ -331,8 +337,7 @@ public final class MirrorMachine {
   }
 
   /**
-   * A branch that started at a void cut keeps its own rows, unless production's schema has moved
-   * since.
+   * A branch that started at a void cut is made anew if it no longer stands where a new one would.
    */
   private static void obey(
       Reshaping reshaping,
@@ -345,10 +350,11 @@ public final class MirrorMachine {
         && (branch == null
             || branch.hold() != null
             || branch.anchor().productionVersion() != mirror.schema().version())) {
-      branch = BranchDraft.unedited(reshaping.context(), mirror);
+      // The orders that start a branch closed are those of the releases that take shortcuts.
+      branch = BranchDraft.unedited(reshaping.context(), mirror, entry.closed());
     }
     reshaping.edit(
-        new BranchEntry(entry.id(), entry.name(), entry.step(), null, branch),
+        (branch == null ? entry : entry.with(branch)).withoutOrder(),
         draft -> {
           if (order.start()) {
             draft.startAt(order.cutId(), marker);
@@ -366,8 +372,7 @@ public final class MirrorMachine {
   private void passOrders(Reshaping reshaping, long cutId) {
     for (BranchEntry entry : List.copyOf(data.entries())) {
       if (entry.order() != null && entry.order().cutId() <= cutId) {
-        reshaping.edit(
-            new BranchEntry(entry.id(), entry.name(), entry.step(), null, entry.branch()), _ -> {});
+        reshaping.edit(entry.withoutOrder(), _ -> {});
       }
     }
   }
@@ -376,7 +381,8 @@ public final class MirrorMachine {
     ProductionTables tables = data.mirror().tables();
     BranchEntry entry = data.entry(order.branch());
     if (entry == null && order.name() != null && !data.wasDropped(order.branch())) {
-      entry = new BranchEntry(order.branch(), order.name(), Long.MIN_VALUE, null, null);
+      entry =
+          new BranchEntry(order.branch(), order.name(), Long.MIN_VALUE, null, null, order.closed());
     }
     boolean passed = tables != null && tables.lastCutId() >= order.order().cutId();
     step(batch, entry, order.step(), passed ? null : order.order(), BranchDraft::resume);
@@ -389,11 +395,7 @@ public final class MirrorMachine {
       BranchEntry.@Nullable CutOrder order,
       Consumer<BranchDraft> change) {
     if (entry != null && step > entry.step()) {
-      reshape(
-          batch,
-          reshaping ->
-              reshaping.edit(
-                  new BranchEntry(entry.id(), entry.name(), step, order, entry.branch()), change));
+      reshape(batch, reshaping -> reshaping.edit(entry.at(step, order), change));
     }
   }
 

@@ -7,7 +7,6 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
-import io.anabranch.model.schema.TableId;
 import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
@@ -79,19 +78,8 @@ final class Reshaping {
     Branch changed = next.finish(Objects.requireNonNull(tables).current(), data.isWhole(tables));
     data.put(batch, entry.with(changed));
     if (data.lost().byMajority() && data.lost().rowsOf(branch)) {
-      noteLostKeys(branch, changed);
-    }
-  }
-
-  /** Carrying a branch's replaced rows over to another key of production's takes the old rows. */
-  private void noteLostKeys(Branch before, Branch after) {
-    for (TableId table : data.history().rekeyed(before.base(), after.base())) {
-      TreeId hidden = after.overlay().hidden().get(table);
-      if (hidden != null
-          && hidden.equals(before.overlay().hidden().get(table))
-          && data.store().tree(hidden, null).count() > 0) {
-        data.put(batch, data.lost().withHiddenKeys(hidden));
-      }
+      // Carrying a branch's replaced rows over to another key took rows that this store lacks.
+      next.carriedByRows().forEach(hidden -> data.put(batch, data.lost().withHiddenKeys(hidden)));
     }
   }
 

@@ -160,8 +160,7 @@ public final class Placer {
             new Placement.Guard(
                 derive.apply(new TreeDef.Rule(rows, null, overRows.apply(condition))),
                 SqlState.NOT_NULL_VIOLATION,
-                "column \"%s\" of relation \"%s\" contains null values"
-                    .formatted(column.name(), target.name())));
+                reasonOf(target, column)));
       }
     }
     for (Check check : checks) {
@@ -171,10 +170,21 @@ public final class Placer {
             new Placement.Guard(
                 derive.apply(new TreeDef.Rule(rows, null, overRows.apply(check.condition()))),
                 SqlState.CHECK_VIOLATION,
-                "check constraint \"%s\" of relation \"%s\" is violated by some row"
-                    .formatted(check.name(), target.name())));
+                reasonOf(target, check)));
       }
     }
     return guards;
+  }
+
+  /** Returns what the guard of a NOT NULL says of a row that breaks it. */
+  public static String reasonOf(Table table, Column column) {
+    return "column \"%s\" of relation \"%s\" contains null values"
+        .formatted(column.name(), table.name());
+  }
+
+  /** Returns what the guard of a check says of a row that breaks it. */
+  public static String reasonOf(Table table, Check check) {
+    return "check constraint \"%s\" of relation \"%s\" is violated by some row"
+        .formatted(check.name(), table.name());
   }
 }

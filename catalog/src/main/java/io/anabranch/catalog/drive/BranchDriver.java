@@ -45,7 +45,22 @@ final class BranchDriver {
     this.id = task.database();
   }
 
+  /**
+   * Clients find the branch only once its start is recorded. Before that, this run or a later
+   * leader's may start it anew, which would discard their writes.
+   */
   void create(boolean paused) {
+    if (term.state().branch(id).phase() == Branch.Phase.SEEDING) {
+      start(paused);
+    }
+    if (term.state().branch(id).phase() == Branch.Phase.DROPPING) {
+      leader.checkCancelled(task);
+    }
+    shards.askAll(new BranchRequests.Open(id));
+    term.update(draft -> draft.end(task.done()));
+  }
+
+  private void start(boolean paused) {
     var keep = new BranchRequests.KeepMirror(nextStep(), Shards.POLL_MILLIS);
     for (int tries = 1; ; tries++) {
       seedMirror(keep);
@@ -60,7 +75,8 @@ final class BranchDriver {
               this::takeProductionSchema);
       if (cut.isPresent() && actedOn(cut.getAsLong())) {
         Failpoints.reach("catalog.branch.started");
-        finish(paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE);
+        Branch.Phase phase = paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE;
+        term.update(draft -> draft.put(draft.state().branch(id).with(phase)));
         return;
       }
       backOff(tries);

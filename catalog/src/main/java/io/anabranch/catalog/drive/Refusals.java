@@ -40,6 +40,9 @@ public final class Refusals {
   static Failure rowsDoNotFit(SwitchDriver.Built built) {
     List<Failure.ShardMisfit> named = name(built);
     Misfit first = named.getFirst().misfit();
+    if (first.key().isEmpty()) {
+      return Failure.of(new SqlException(first.state(), first.reason()));
+    }
     String detail =
         "Row %s of table \"%s\" does not fit; %s in all."
             .formatted(MisfitViews.text(first.key()), first.table(), rows(built.misfitCount()));

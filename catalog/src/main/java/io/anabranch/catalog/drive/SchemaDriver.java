@@ -92,7 +92,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   void rebase() {
-    run(() -> term.update(this::planRebase));
+    run(() -> term.update(draft -> planRebase(draft, Set.of())));
   }
 
   void follow() {
@@ -102,7 +102,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       term.update(draft -> {
         var bystander = new Bystander(draft.state(), draft.state().branch(database));
         if (!bystander.rewritten().isEmpty() && bystander.mayBeRebased(ownRows)) {
-          planRebase(draft);
+          planRebase(draft, bystander.losingValues());
         } else {
           draft.end(task.done());
         }
@@ -110,7 +110,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     });
   }
 
-  private void planRebase(Draft draft) {
+  private void planRebase(Draft draft, Set<TableId> unwritten) {
     CatalogState state = draft.state();
     Branch branch = state.branch(database);
     long version = state.production().current().version();
@@ -123,7 +123,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
     var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
-    var plan = new SwitchPlan(branch.definition().version(), diff.forBranch(), anchor);
+    var plan =
+        SwitchPlan.rebase(branch.definition().version(), diff.forBranch(), anchor, unwritten);
     draft.put(task, new Switch(draft.nextNumber(), database, plan, List.of()));
   }
 

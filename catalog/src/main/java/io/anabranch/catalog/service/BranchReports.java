@@ -21,7 +21,6 @@ import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
-import io.anabranch.model.change.TableChange;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
@@ -36,7 +35,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,13 +119,7 @@ final class BranchReports {
     }
     if (fed == BranchState.NEEDS_REBASE) {
       String tables =
-          state.production().since(branch.definition().baseVersion()).tables().stream()
-              .<String>mapMulti((change, names) -> {
-                if (change instanceof TableChange.Altered altered && !altered.rows().isIdentity()) {
-                  names.accept(altered.before().name());
-                }
-              })
-              .collect(Collectors.joining(", "));
+          String.join(", ", state.production().convertedSince(branch.definition().baseVersion()));
       return "production has changed %s in a way that this branch cannot follow; run: anabranch branch rebase %s"
           .formatted(tables.isEmpty() ? "its schema" : "the rows of " + tables, branch.name());
     }
@@ -209,10 +201,10 @@ final class BranchReports {
 
     CatalogState state =
         term.awaitUntil(
-            next -> Guards.branch(next, name).phase() != Branch.Phase.SEEDING,
+            next -> !isStarting(next, Guards.branch(next, name)),
             Duration.ofMillis(Shards.POLL_MILLIS));
     Branch branch = Guards.branch(state, name);
-    if (branch.phase() == Branch.Phase.SEEDING) {
+    if (isStarting(state, branch)) {
       return new Messages.Waited(false, positions);
     }
     if (branch.phase() == Branch.Phase.PAUSED) {
@@ -288,9 +280,16 @@ final class BranchReports {
         shards);
   }
 
+  /** A branch answers only once the task that creates it has ended. */
+  private static boolean isStarting(CatalogState state, Branch branch) {
+    return branch.phase() == Branch.Phase.SEEDING
+        || state.queue(branch.id()).stream()
+            .anyMatch(task -> task.command() instanceof Task.Create);
+  }
+
   /** Takes the state from before the shards were asked, so that it covers what they report. */
   private BranchState stateOf(CatalogState before, Branch branch, List<BranchReport> reports) {
-    return switch (branch.phase()) {
+    return switch (isStarting(before, branch) ? Branch.Phase.SEEDING : branch.phase()) {
       case SEEDING -> BranchState.SEEDING;
       case PAUSED -> BranchState.PAUSED;
       case LIVE, DROPPING ->

@@ -5,11 +5,14 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /**
  * A branch, as production's changes affect it. One that cannot follow a rewrite is rebased unasked,
@@ -64,6 +67,13 @@ public final class Bystander {
     return mayBeRebased(rewritten())
         && tables(missed(), Bystander::losesValues).stream()
             .noneMatch(table -> ownRowsByTable.containsKey(table.name()));
+  }
+
+  /** Returns the tables in which a rebase would take values from own rows. */
+  public Set<TableId> losingValues() {
+    return tables(missed(), Bystander::losesValues).stream()
+        .map(Table::id)
+        .collect(Collectors.toSet());
   }
 
   /** A merge under way ends by giving its branch production's schema anyway. */

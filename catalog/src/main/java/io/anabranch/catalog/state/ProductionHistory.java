@@ -1,8 +1,12 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,8 +29,29 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
 
   /** Returns the net change from a version to the current one. */
   public SchemaChange since(long version) {
-    return Reversal.cancelPairs(changesSince(version)).stream()
-        .reduce(SchemaChange.NONE, SchemaChange::then);
+    try {
+      return SchemaChange.net(Reversal.cancelPairs(changesSince(version)));
+    } catch (SqlException e) {
+      throw e.state() == SqlState.STATEMENT_TOO_COMPLEX
+          ? new SqlException(
+              e.state(),
+              "production's conversions since the branch's base add up to too large an expression;"
+                  + " create the branch anew")
+          : e;
+    }
+  }
+
+  /** Returns the tables, as they were named at a version, whose rows have been changed since. */
+  public List<String> convertedSince(long version) {
+    List<SchemaChange> missed = Reversal.cancelPairs(changesSince(version));
+    return at(version).tables().stream()
+        .filter(table ->
+            missed.stream()
+                .anyMatch(change ->
+                    change.find(table.id()).orElse(null) instanceof TableChange.Altered altered
+                        && !altered.rows().isIdentity()))
+        .map(Table::name)
+        .toList();
   }
 
   ProductionHistory then(SchemaChange change) {

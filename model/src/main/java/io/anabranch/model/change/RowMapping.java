@@ -20,6 +20,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A pure function from rows of one layout to rows of another.
@@ -51,34 +53,71 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
         layout, layout, layout.fields().stream().<Expr>map(Layout.Field::reference).toList());
   }
 
+  /** Returns the mapping that keeps only a row's key. */
+  public static RowMapping keyOf(Layout layout) {
+    return new RowMapping(layout, layout.keyOnly(), layout.keyReferences());
+  }
+
   /** Returns the mapping that gives each field of {@code to} the value under its id. */
   public static RowMapping of(Layout from, Layout to, Map<ColumnId, Expr> values) {
-    return new RowMapping(
-        from,
-        to,
-        to.fields().stream()
-            .map(field ->
-                Conversions.simplify(bounded(Objects.requireNonNull(values.get(field.id())))))
-            .toList());
+    return tryOf(from, to, values).orElseThrow(RowMapping::tooLarge);
+  }
+
+  /** Does the same, and returns nothing if a value has grown too large to keep. */
+  public static Optional<RowMapping> tryOf(Layout from, Layout to, Map<ColumnId, Expr> values) {
+    List<Expr> ordered =
+        to.fields().stream().map(field -> Objects.requireNonNull(values.get(field.id()))).toList();
+    return ordered.stream().allMatch(RowMapping::isSmall)
+        ? Optional.of(
+            new RowMapping(from, to, ordered.stream().map(Conversions::simplify).toList()))
+        : Optional.empty();
   }
 
   /** Returns the value, unless it has grown too large to keep. */
   public static Expr bounded(Expr value) {
+    if (!isSmall(value)) {
+      throw tooLarge();
+    }
+    return value;
+  }
+
+  private static SqlException tooLarge() {
+    return new SqlException(
+        SqlState.STATEMENT_TOO_COMPLEX,
+        "the conversions of one column add up to too large an expression",
+        null,
+        "Merge the edits so far, then go on.");
+  }
+
+  private static boolean isSmall(Expr value) {
     int nodes = 0;
     List<Expr> level = List.of(value);
     for (int depth = 1; !level.isEmpty(); depth++) {
       nodes += level.size();
       if (nodes > MAX_NODES || depth > MAX_DEPTH) {
-        throw new SqlException(
-            SqlState.STATEMENT_TOO_COMPLEX,
-            "the conversions of one column add up to too large an expression",
-            null,
-            "Merge the edits so far, then go on.");
+        return false;
       }
       level =
           level.stream().flatMap(node -> Exprs.children(node).stream()).limit(MAX_NODES).toList();
     }
-    return value;
+    return true;
+  }
+
+  /** Returns this mapping with each value written another way. */
+  public RowMapping map(UnaryOperator<Expr> restate) {
+    return new RowMapping(from, to, values.stream().map(restate).toList());
+  }
+
+  /** Returns the old columns that any value reads. */
+  public Set<ColumnId> columnsRead() {
+    return values.stream()
+        .flatMap(value -> Exprs.columns(value).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether the new rows follow from the old keys alone. */
+  public boolean readsOnlyKey() {
+    return from.key().containsAll(columnsRead());
   }
 
   public Map<ColumnId, Expr> valuesById() {
@@ -101,10 +140,27 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
 
   /** Returns this mapping followed by one that starts from its result. */
   public RowMapping then(RowMapping next) {
-    Map<ColumnId, Expr> mine = valuesById();
-    Map<ColumnId, Expr> both = next.valuesById();
-    both.replaceAll((_, value) -> Exprs.substitute(value, mine));
-    return of(from, next.to, both);
+    return tryThen(next).orElseThrow(RowMapping::tooLarge);
+  }
+
+  /** Does the same, and returns nothing if a value grows too large to keep. */
+  public Optional<RowMapping> tryThen(RowMapping next) {
+    return next.over(from, valuesById());
+  }
+
+  /** Returns this mapping for other rows, given each column that it reads as a value over those. */
+  public Optional<RowMapping> over(Layout rows, Map<ColumnId, Expr> columns) {
+    Map<ColumnId, Expr> substituted = valuesById();
+    substituted.replaceAll((_, value) -> Exprs.substitute(value, columns));
+    return tryOf(rows, to, substituted);
+  }
+
+  /** Returns each old column that can be worked out exactly from a new row, as a value over it. */
+  public Map<ColumnId, Expr> recoverable() {
+    Map<ColumnId, Expr> old = new HashMap<>();
+    valuesById()
+        .forEach((id, value) -> Conversions.undo(value, id).ifPresent(back -> old.put(id, back)));
+    return old;
   }
 
   /** Returns whether every row keeps its key's bytes. */
@@ -152,14 +208,20 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
     }
     for (Column column : before.columns()) {
       if (column.generated() != null && !back.containsKey(column.id())) {
-        back.put(column.id(), Exprs.substitute(column.generated(), back));
-        if (!Collections.disjoint(Exprs.columns(column.generated()), lost)) {
+        boolean lacksInput = !Collections.disjoint(Exprs.columns(column.generated()), lost);
+        if (lacksInput) {
           lost.add(column.id());
         }
+        // A stand-in is no input to compute from: it could fail every row.
+        back.put(
+            column.id(),
+            lacksInput && !forward.containsKey(column.id())
+                ? standIn(column)
+                : Exprs.substitute(column.generated(), back));
       }
     }
     return Collections.disjoint(from.key(), lost)
-        ? Optional.of(new Inverse(of(to, from, back), lost))
+        ? tryOf(to, from, back).map(rows -> new Inverse(rows, lost))
         : Optional.empty();
   }
 

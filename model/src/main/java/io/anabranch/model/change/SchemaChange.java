@@ -1,6 +1,8 @@
 package io.anabranch.model.change;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -9,6 +11,7 @@ import io.anabranch.model.type.EnumType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -268,6 +271,43 @@ public record SchemaChange(
     return join(parts);
   }
 
+  /**
+   * Returns the net effect of a series of changes. What they do to a table that ends up dropped is
+   * not composed, since it could be too large to keep.
+   */
+  public static SchemaChange net(List<SchemaChange> changes) {
+    Set<TableId> dropped = new HashSet<>();
+    for (SchemaChange change : changes) {
+      for (TableChange table : change.tables) {
+        if (table instanceof TableChange.Dropped) {
+          dropped.add(table.id());
+        } else {
+          dropped.remove(table.id());
+        }
+      }
+    }
+    Map<TableId, TableChange> drops = new LinkedHashMap<>();
+    Set<TableId> seen = new HashSet<>();
+    SchemaChange net = NONE;
+    for (SchemaChange change : changes) {
+      for (TableChange table : change.tables) {
+        if (dropped.contains(table.id()) && seen.add(table.id())) {
+          switch (table) {
+            case TableChange.Created _ -> {}
+            case TableChange.Dropped _ -> drops.put(table.id(), table);
+            case TableChange.Altered altered ->
+                drops.put(table.id(), new TableChange.Dropped(altered.before()));
+          }
+        }
+      }
+      net =
+          net.then(
+              change.withTables(
+                  change.tables.stream().filter(table -> !dropped.contains(table.id())).toList()));
+    }
+    return net.then(new SchemaChange(List.copyOf(drops.values())));
+  }
+
   private SchemaChange withoutTables() {
     return new SchemaChange(List.of(), null, types, comments, namespaces);
   }
@@ -298,9 +338,28 @@ public record SchemaChange(
       case TableChange.Altered earlier when second instanceof TableChange.Altered later ->
           new TableChange.Altered(
               earlier.before(), later.after(), earlier.rows().then(later.rows()));
+      case TableChange.Dropped(Table before)
+          when second instanceof TableChange.Created(Table after) ->
+          recreated(before, after);
       default ->
           throw new IllegalArgumentException(
               "the changes to " + first.id() + " do not follow each other");
     };
+  }
+
+  /**
+   * A table comes back under its id when the branch that created it is merged again after a revert.
+   * The rows that other branches wrote into it carry over, if it has not gained or retyped a
+   * column.
+   */
+  private static TableChange recreated(Table before, Table after) {
+    RowMapping rows = RowMapping.identity(after.layout()).reading(before.layout());
+    if (!before.layout().fields().containsAll(after.layout().fields())) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "production dropped table \"%s\" and created it again with other columns; create the branch anew"
+              .formatted(before.name()));
+    }
+    return new TableChange.Altered(before, after, rows);
   }
 }

@@ -18,6 +18,11 @@ public record Layout(List<Field> fields, List<ColumnId> key) {
     return fields.stream().filter(field -> field.id().equals(id)).findFirst();
   }
 
+  /** Returns the layout of rows that have only the key's fields, in the key's order. */
+  public Layout keyOnly() {
+    return new Layout(key.stream().map(id -> findField(id).orElseThrow()).toList(), key);
+  }
+
   /** Returns the references to the key's columns. */
   public List<Expr> keyReferences() {
     return key.stream().<Expr>map(id -> findField(id).orElseThrow().reference()).toList();

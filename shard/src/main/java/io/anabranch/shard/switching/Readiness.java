@@ -150,11 +150,11 @@ final class Readiness {
             }));
   }
 
-  /** Any row is a misfit in a table that must be empty. */
+  /** Any row is a misfit in a table of production's that must be empty. */
   private static Optional<Misfit.Listing> unwantedRow(
       SwitchPlan plan, Database database, Snapshot snapshot) {
     for (Table table : database.schema().tables()) {
-      if (plan.requiresEmpty(table.id())) {
+      if (plan.anchor() == null && plan.requiresEmpty(table.id())) {
         try (RowCursor rows = database.table(table.id(), snapshot).scan(KeyRange.ALL, false)) {
           if (rows.next()) {
             var misfit =

@@ -1,0 +1,54 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.Translator;
+import io.anabranch.store.TreeReader;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which key names a table's rows among a branch's hidden keys. It is production's key at one
+ * version of the schema, and stays that when either side changes its primary key.
+ *
+ * @param version of production's schema, or null for the branch's anchor
+ * @param isOwnKey whether it has the bytes of the branch's own primary key
+ * @param fromRow otherwise how a row of the branch gives it, or null if the row lacks the columns
+ * @param fromSource how one of production's rows gives it, or null if it is that row's key
+ */
+public record RowIdentity(
+    @Nullable Long version,
+    boolean isOwnKey,
+    @Nullable RowMapping fromRow,
+    @Nullable RowMapping fromSource) {
+  /** Both sides have the key that production had at the anchor. */
+  static final RowIdentity SHARED_KEY = new RowIdentity(null, true, null, null);
+
+  /** The key of whatever production rows the branch reads. */
+  static final RowIdentity SOURCE_KEY = new RowIdentity(null, false, null, null);
+
+  /** Returns a function from the key of one of production's rows to its identity, if it has one. */
+  Function<Bytes, Optional<Bytes>> ofSource(BaseTable base, Trees trees) {
+    if (fromSource == null) {
+      return Optional::of;
+    }
+    Function<Bytes, Optional<Bytes>> keys = keysBy(fromSource);
+    TreeReader rows = trees.open(base.sourceRows());
+    return key -> Optional.ofNullable(rows.get(key)).flatMap(keys);
+  }
+
+  /** Returns a function from a row to its key under a mapping, if the row has one there. */
+  static Function<Bytes, Optional<Bytes>> keysBy(RowMapping mapping) {
+    Translator translator = new Translator(mapping);
+    return row -> {
+      try {
+        return Optional.of(translator.translate(row).key());
+      } catch (SqlException _) {
+        return Optional.empty();
+      }
+    };
+  }
+}

@@ -1,0 +1,32 @@
+# An own delete came undone after production changed the key
+
+Found by independent model-run testing of 03e44ccd.
+
+## How it showed
+
+A branch deleted row 1. Another merged a new primary key, `(a, id)` to `(a, code)`. Production then changed row 1's code and gave the old one to row 4. The branch showed row 1 again and lacked row 4, and `branch verify` passed.
+
+## Cause
+
+A branch kept the rows that it had replaced or deleted as production's *present* keys, and rewrote them once at each of production's swaps. From then on it hid whichever row had that key, although its own key had never changed.
+
+## Fix
+
+Each table of a branch has a `RowIdentity`: production's key at one version of the schema, by default the anchor. `Identities` decides it, and `HiddenKeys` is the only writer of the tree.
+Another branch's merge leaves the tree alone. The keys move only at a rebase, or when both sides come to share a new key. The second case is not needed for right answers. It is there so that a branch which merges its own new key
+translates while the old rows can still be looked up by the old key; its adoption would otherwise have to read the whole table.
+A branch that leaves a hold checks each translated key against the new rows, and searches those if a row has moved.
+
+`branch verify` has a fifth check, `HoldCheck`. It works the identity out afresh from the history, and compares what shows with what should.
+
+Costs: `Overlay` stores the identities, as a trailing field. A branch of 0.2.0 keeps the key that its hidden keys had at the upgrade, since nothing says which rows they meant earlier; a hold that 0.2.0 had already lost stays lost.
+A replica that replays a key-changing merge which its peer applied under 0.2.0 holds the same rows under the other key, so a cluster should be upgraded while no merge is under way.
+
+## Tests
+
+`OwnWriteHoldsTest.aDeleteStaysWithItsRowWhenProductionReusesItsNewKey`, `aRebaseFindsARowThatMovedWhileTheBranchWasHeld` and `verifyFindsAnOwnRowThatHasLostItsHold`. `RandomKeysTest` compares a branch with a model of the documented rule.
+
+## What did not work
+
+One design kept a tree of hidden keys for every key that production ever had, and so never translated. It was dropped on paper: after a rebase a row would be held by columns that are no key any more, and a key converted by `id * 100` has no way back.
+The first model in `RandomKeysTest` rebased a branch with a new key over other changes to its table; that is a documented conflict, and the model was corrected.

@@ -1,0 +1,20 @@
+# Two recodings beside a held branch broke the list, then the nodes
+
+Found by independent model-run testing of 03e44ccd.
+
+## How it showed
+
+Two merges each recoded a column with a `CASE` of 60 arms. `branch list` failed for everybody, and dropping the table then killed the branch nodes at every start.
+
+## Cause
+
+Both composed all of production's changes since the branch's base, and the composition throws past 10,000 terms.
+
+## Fix
+
+A report names the changed tables without composing. The shards use `RowMapping.tryThen`, and hold the branch where it gives nothing. `SchemaChange.net` skips what happened to a table that ends up dropped.
+While the table exists, that one branch cannot be rebased; the error says to create it anew.
+
+## Tests
+
+`LaterMergesTest.aHeldBranchOutlivesRecodingsThatCannotBeComposed`. The script has the list.

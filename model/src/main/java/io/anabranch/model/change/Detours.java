@@ -1,0 +1,84 @@
+package io.anabranch.model.change;
+
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.Type;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shortens the way of a value that is first converted back to its old type and then to another. On
+ * that detour it would have to fit a type that neither side has any more.
+ */
+public final class Detours {
+  private Detours() {}
+
+  /** Takes the detours out of a mapping that starts with the way back from a change. */
+  public static RowMapping without(RowMapping mapping, RowMapping back) {
+    Set<Expr> narrowings = Set.copyOf(back.values());
+    return mapping.map(value -> Exprs.rewrite(value, node -> shortened(node, narrowings)));
+  }
+
+  /**
+   * Joins the steps back through the versions of an enum, of which each value that production adds
+   * would otherwise leave one. The result fails on the same values.
+   */
+  public static Expr joined(Expr value) {
+    return Exprs.rewrite(
+        value,
+        node ->
+            node instanceof Expr.ExactCast outer
+                    && outer.type().isEnum()
+                    && outer.operand() instanceof Expr.ExactCast inner
+                    && Casts.keepsBytes(outer.type(), inner.type())
+                    && Casts.keepsBytes(inner.type(), inner.operand().type())
+                ? exactly(inner.operand(), outer.type())
+                : node);
+  }
+
+  private static Expr shortened(Expr node, Set<Expr> narrowings) {
+    return node instanceof Expr.Cast cast
+            && narrowings.contains(cast.operand())
+            && converted(cast.operand()) instanceof Expr.ColumnRef stored
+        ? direct(stored, cast.operand().type(), cast.type()).orElse(node)
+        : node;
+  }
+
+  private static @Nullable Expr converted(Expr value) {
+    return switch (value) {
+      case Expr.Cast cast -> cast.operand();
+      case Expr.ExactCast cast -> cast.operand();
+      default -> null;
+    };
+  }
+
+  /** Returns a conversion that agrees with the detour on every value that the old type holds. */
+  private static Optional<Expr> direct(Expr.ColumnRef stored, Type old, Type wanted) {
+    Type from = stored.type();
+    if (from.equals(wanted)) {
+      return Optional.of(stored);
+    }
+    if (Casts.keepsBytes(old, from) && Casts.keepsBytes(old, wanted)) {
+      return Optional.of(
+          Casts.keepsBytes(from, wanted) || wanted.isInteger()
+              ? new Expr.Cast(wanted, stored, false)
+              : exactly(stored, wanted));
+    }
+    if (old.isInteger() && from.isInteger() && wanted.kind() == Type.Kind.NUMERIC) {
+      return Optional.of(new Expr.Cast(wanted, stored, false));
+    }
+    boolean fixesScale =
+        wanted.isInteger() || (wanted.kind() == Type.Kind.NUMERIC && wanted.length() >= 0);
+    return from.kind() == Type.Kind.NUMERIC
+            && fixesScale
+            && (old.isInteger() || Conversions.widens(old, wanted))
+        ? Optional.of(exactly(stored, wanted))
+        : Optional.empty();
+  }
+
+  private static Expr exactly(Expr value, Type type) {
+    return new Expr.ExactCast(type, value, new Expr.Cast(type, value, false).revision());
+  }
+}
