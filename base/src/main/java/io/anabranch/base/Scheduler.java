@@ -25,8 +25,13 @@ public interface Scheduler {
   /** Starts a loop. A task that throws has broken an invariant and stops the process. */
   Loop loop(String name);
 
-  /** Runs code that waits by {@link #await} and {@link #sleep}, on a virtual thread. */
+  /** Runs code that waits by {@link #await} and {@link #sleep}, on a thread of its own. */
   <T> CompletableFuture<T> spawn(String name, Supplier<T> task);
+
+  /** Does as {@link #spawn} on a virtual thread, for tasks of which there may be thousands. */
+  default <T> CompletableFuture<T> spawnVirtual(String name, Supplier<T> task) {
+    return spawn(name, task);
+  }
 
   /** Runs disk or processor work that waits for no other task, on a bounded pool. */
   <T> CompletableFuture<T> offload(Supplier<T> task);

@@ -76,8 +76,18 @@ public final class SystemScheduler implements Scheduler {
     return new ThreadLoop(name, singleThread(name), borrowed);
   }
 
+  /**
+   * Virtual threads keep their carriers while they wait for a class to load. So when all shards of
+   * a node first run the same code, the thread that the others wait for might get no carrier.
+   */
   @Override
   public <T> CompletableFuture<T> spawn(String name, Supplier<T> task) {
+    return CompletableFuture.supplyAsync(
+        task, Thread.ofPlatform().daemon().priority(Thread.NORM_PRIORITY).name(name)::start);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> spawnVirtual(String name, Supplier<T> task) {
     return CompletableFuture.supplyAsync(task, Thread.ofVirtual().name(name)::start);
   }
 

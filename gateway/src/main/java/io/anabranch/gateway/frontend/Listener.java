@@ -159,7 +159,7 @@ public final class Listener implements AutoCloseable {
   private void background(String name, Runnable task) {
     services
         .scheduler()
-        .spawn(
+        .spawnVirtual(
             name,
             () -> {
               task.run();
