@@ -21,7 +21,8 @@ public interface Loop extends Executor, AutoCloseable {
 
   /**
    * Returns whether one task has run ever since the last call, and has hardly used the processor:
-   * it waits for a disk or a lock. One caller may ask, from any thread.
+   * it waits for a disk or a lock. A task that has used it for many seconds counts too. One caller
+   * may ask, from any thread.
    */
   default boolean blocked() {
     return false;

@@ -27,15 +27,19 @@ final class ThreadLoop implements Loop {
   /** A starved thread still gets more of the processor than one part in so many. */
   private static final int BLOCKED_PARTS = 20;
 
+  /** No task that will end needs so much of the processor's time. */
+  private static final Duration LONGEST_WORK = Duration.ofSeconds(10);
+
   /** A caller runs no more than so many tasks after its own. */
   private static final int MOST_FOLLOWING = 4;
 
   /** A look at the running task, with its thread's processor time unless it was the first look. */
-  private record Look(long task, long nanos, long processorNanos) {}
+  private record Look(long task, long nanos, long processorNanos, long workedNanos) {}
 
   private final String name;
   private final ScheduledThreadPoolExecutor executor;
   private final BorrowedTime borrowed;
+  private final Duration longestWork;
 
   /** Held while a task runs, on any thread. It orders one task's writes before the next's reads. */
   private final ReentrantLock turn = new ReentrantLock();
@@ -50,9 +54,18 @@ final class ThreadLoop implements Loop {
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicLong tasksStarted = new AtomicLong();
   private volatile @Nullable Thread runner;
-  private volatile Look lastLook = new Look(0, 0, 0);
+  private volatile Look lastLook = new Look(0, 0, 0, 0);
 
   ThreadLoop(String name, ScheduledThreadPoolExecutor executor, BorrowedTime borrowed) {
+    this(name, executor, borrowed, LONGEST_WORK);
+  }
+
+  ThreadLoop(
+      String name,
+      ScheduledThreadPoolExecutor executor,
+      BorrowedTime borrowed,
+      Duration longestWork) {
+    this.longestWork = longestWork;
     this.name = name;
     this.executor = executor;
     this.borrowed = borrowed;
@@ -104,17 +117,16 @@ final class ThreadLoop implements Loop {
     Look before = lastLook;
     long task = tasksStarted.get();
     if (thread == null || task != before.task()) {
-      lastLook = new Look(task, System.nanoTime(), 0);
+      lastLook = new Look(task, System.nanoTime(), 0, 0);
       return false;
     }
-    var now =
-        new Look(
-            task,
-            System.nanoTime(),
-            ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
+    long processorNanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+    long worked = before.processorNanos() == 0 ? 0 : processorNanos - before.processorNanos();
+    var now = new Look(task, System.nanoTime(), processorNanos, before.workedNanos() + worked);
     lastLook = now;
-    return (now.processorNanos() - before.processorNanos()) * BLOCKED_PARTS
-        < now.nanos() - before.nanos();
+    return now.workedNanos() > longestWork.toNanos()
+        || (now.processorNanos() - before.processorNanos()) * BLOCKED_PARTS
+            < now.nanos() - before.nanos();
   }
 
   @Override

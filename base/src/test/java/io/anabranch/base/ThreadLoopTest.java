@@ -3,12 +3,15 @@ package io.anabranch.base;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -108,5 +111,37 @@ class ThreadLoopTest {
     assertThat(seen.stream().collect(Collectors.groupingBy(number -> number / tasks)).values())
         .hasSize(callers)
         .allSatisfy(numbers -> assertThat(numbers).hasSize(tasks).isSorted());
+  }
+
+  @Test
+  void aTaskThatSpinsComesToCountAsBlockedAtEveryLook() {
+    var spinning =
+        new ThreadLoop(
+            "spinning",
+            new ScheduledThreadPoolExecutor(1),
+            new BorrowedTime(System.nanoTime()),
+            Duration.ofMillis(50));
+    var stop = new AtomicBoolean();
+    var thread = new CompletableFuture<Thread>();
+    spinning.execute(() -> {
+      thread.complete(Thread.currentThread());
+      while (!stop.get()) {
+        Thread.onSpinWait();
+      }
+    });
+    try {
+      long id = thread.join().threadId();
+      LongSupplier used = () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(id);
+      for (int look = 0; look < 12; look++) {
+        boolean blocked = spinning.blocked();
+        assertThat(blocked || look < 3).isTrue();
+        for (long until = used.getAsLong() + 30_000_000; used.getAsLong() < until; ) {
+          Thread.onSpinWait();
+        }
+      }
+    } finally {
+      stop.set(true);
+      spinning.close();
+    }
   }
 }
