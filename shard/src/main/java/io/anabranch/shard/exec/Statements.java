@@ -22,7 +22,6 @@ import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves statements that write or lock, each at most once however often it is sent. */
@@ -63,7 +62,7 @@ public final class Statements {
     Receipt receipt = term.state().receiptOf(id);
     if (receipt != null) {
       return CompletableFuture.completedFuture(
-          committed(id, Objects.requireNonNull(receipt.reply()), receipt.position()));
+          committed(id, term.state().replyOf(term.shard().store(), id), receipt.position()));
     }
     if (term.state().mayHaveForgotten(id, request.seen().logIndex())) {
       return CompletableFuture.completedFuture(

@@ -9,6 +9,8 @@ import io.anabranch.store.StoreReader;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A small map in the store's meta keys, mirrored in memory. */
@@ -16,9 +18,16 @@ public final class MetaTable<K, V> {
   private final byte prefix;
   private final Class<K> keyType;
   private final Class<V> valueType;
+  private final UnaryOperator<V> mirrored;
   private final Map<K, V> entries = new LinkedHashMap<>();
 
   MetaTable(char prefix, Class<K> keyType, Class<V> valueType) {
+    this(prefix, keyType, valueType, UnaryOperator.identity());
+  }
+
+  /** Makes a table that mirrors only a part of each value. {@link #read} gives the whole. */
+  MetaTable(char prefix, Class<K> keyType, Class<V> valueType, UnaryOperator<V> mirrored) {
+    this.mirrored = mirrored;
     this.prefix = (byte) prefix;
     this.keyType = keyType;
     this.valueType = valueType;
@@ -32,6 +41,11 @@ public final class MetaTable<K, V> {
     return Collections.unmodifiableMap(entries);
   }
 
+  /** Returns the stored value of a key that the table has. */
+  V read(StoreReader store, K key) {
+    return Wire.decode(valueType, Objects.requireNonNull(store.meta(storedKey(key))));
+  }
+
   void load(StoreReader store) {
     entries.clear();
     var range =
@@ -40,13 +54,14 @@ public final class MetaTable<K, V> {
       while (cursor.next()) {
         byte[] key = cursor.key().array();
         entries.put(
-            Wire.decode(keyType, key, 1, key.length - 1), Wire.decode(valueType, cursor.value()));
+            Wire.decode(keyType, key, 1, key.length - 1),
+            mirrored.apply(Wire.decode(valueType, cursor.value())));
       }
     }
   }
 
   void put(Batch batch, K key, V value) {
-    entries.put(key, value);
+    entries.put(key, mirrored.apply(value));
     batch.putMeta(storedKey(key), Wire.encode(valueType, value));
   }
 

@@ -8,4 +8,9 @@ import org.jspecify.annotations.Nullable;
  * twice.
  */
 public record Receipt(
-    long sequence, long position, @Nullable Reply reply, long logIndex, long epochMillis) {}
+    long sequence, long position, @Nullable Reply reply, long logIndex, long epochMillis) {
+  /** Replies may be large, and there is one for each slot, so only the store holds them. */
+  Receipt withoutReply() {
+    return reply == null ? this : new Receipt(sequence, position, null, logIndex, epochMillis);
+  }
+}

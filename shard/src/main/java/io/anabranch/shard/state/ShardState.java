@@ -3,6 +3,7 @@ package io.anabranch.shard.state;
 import io.anabranch.base.WireTag;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.Notice;
+import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.protocol.sql.TransactionId.Slot;
 import io.anabranch.shard.role.Database;
@@ -37,7 +38,8 @@ public final class ShardState {
     VALUE
   }
 
-  private final MetaTable<Slot, Receipt> receipts = new MetaTable<>('o', Slot.class, Receipt.class);
+  private final MetaTable<Slot, Receipt> receipts =
+      new MetaTable<>('o', Slot.class, Receipt.class, Receipt::withoutReply);
   private final MetaTable<TransactionId, Prepared> prepared =
       new MetaTable<>('p', TransactionId.class, Prepared.class);
   private final MetaTable<TransactionId, SavedTransaction> saved =
@@ -132,7 +134,12 @@ public final class ShardState {
     return counterAliases;
   }
 
-  /** Returns the receipt of exactly this transaction. */
+  /** Returns the logged reply of a lone statement that has a receipt. */
+  public Reply replyOf(StoreReader store, TransactionId id) {
+    return Objects.requireNonNull(receipts.read(store, id.slot()).reply());
+  }
+
+  /** Returns the receipt of exactly this transaction, without its reply. */
   public @Nullable Receipt receiptOf(TransactionId id) {
     Receipt receipt = receipts.get(id.slot());
     return receipt != null && receipt.sequence() == id.sequence() ? receipt : null;

@@ -16,7 +16,9 @@ import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
@@ -183,6 +185,18 @@ class ApplierTest {
 
     assertThat(role.position).isOne();
     assertThat(reloaded().receiptOf(id(1)).position()).isOne();
+  }
+
+  @Test
+  void aLoggedReplyIsKeptInTheStoreAlone() {
+    var row = new Tuple(Bytes.wrap(new byte[900_000]));
+    var reply = new Reply.Page(List.of(row), 1, List.of(), null, false);
+    apply(new ShardCommand.Commit(id(1), DATABASE, oneChange(), reply, List.of(), 100));
+
+    for (ShardState held : List.of(state, reloaded())) {
+      assertThat(held.receiptOf(id(1)).reply()).isNull();
+      assertThat(held.replyOf(store, id(1))).isEqualTo(reply);
+    }
   }
 
   @Test
