@@ -1,6 +1,7 @@
 package io.anabranch.protocol;
 
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
 import java.util.List;
 
@@ -10,8 +11,16 @@ import java.util.List;
  * @param key the row's production key, in key order
  */
 public record Misfit(String table, List<KeyPart> key, SqlState state, String reason) {
+  public Misfit {
+    reason = Texts.abridge(reason);
+  }
+
   /** One key column, and its value as PostgreSQL prints it. */
-  public record KeyPart(String column, Type type, String text) {}
+  public record KeyPart(String column, Type type, String text) {
+    public KeyPart {
+      text = Texts.abridge(text);
+    }
+  }
 
   /** How many misfits there are, and the first of them. */
   public record Listing(long count, List<Misfit> first) {

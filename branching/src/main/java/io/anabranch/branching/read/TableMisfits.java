@@ -10,6 +10,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Texts;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeMisfit;
@@ -49,7 +50,11 @@ public record TableMisfits(
    * @param index the unique index that already has the row's value, if that is the reason
    */
   public record Found(
-      Bytes sourceKey, @Nullable Bytes key, SqlState state, String reason, @Nullable Index index) {}
+      Bytes sourceKey, @Nullable Bytes key, SqlState state, String reason, @Nullable Index index) {
+    public Found {
+      reason = Texts.abridge(reason);
+    }
+  }
 
   public TableMisfits(
       Table source, Table table, Placement placement, boolean keepsKey, Trees trees) {

@@ -10,6 +10,9 @@ import java.nio.charset.StandardCharsets;
 public final class Texts {
   private static final CharMatcher PADDING = CharMatcher.is(' ');
 
+  private static final int ABRIDGED_CHARACTERS = 1_000;
+  private static final String GAP = " ... ";
+
   private Texts() {}
 
   /** Decodes a client's bytes, refusing what is not text. */
@@ -39,5 +42,17 @@ public final class Texts {
       }
     }
     return Integer.compare(left.length(), right.length());
+  }
+
+  /** Returns a text for a report, which has only the start and the end of a long one. */
+  public static String abridge(String text) {
+    if (text.length() <= ABRIDGED_CHARACTERS
+        || text.codePointCount(0, text.length()) <= ABRIDGED_CHARACTERS) {
+      return text;
+    }
+    int kept = (ABRIDGED_CHARACTERS - GAP.length()) / 2;
+    return text.substring(0, text.offsetByCodePoints(0, kept))
+        + GAP
+        + text.substring(text.offsetByCodePoints(text.length(), -kept));
   }
 }
