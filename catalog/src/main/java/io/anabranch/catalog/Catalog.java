@@ -9,6 +9,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Dispatcher;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.drive.SchemaLimit;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.drive.UserPublisher;
@@ -59,6 +60,7 @@ public final class Catalog implements AutoCloseable {
   private final Transport transport;
   private final Scheduler scheduler;
   private final Topology topology;
+  private final SchemaLimit schemaLimit;
   private final Map<NodeId, String> machines;
   private final Shards production;
   private final Shards branches;
@@ -101,6 +103,7 @@ public final class Catalog implements AutoCloseable {
     this.transport = transport;
     this.scheduler = scheduler;
     topology = settings.topology();
+    this.schemaLimit = new SchemaLimit(settings.schemaHeapBytes());
     this.machines =
         settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
     production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
@@ -217,7 +220,15 @@ public final class Catalog implements AutoCloseable {
 
   private void lead(Term term) {
     var leader =
-        new Leader(term, scheduler, topology, machines, production, branches, new ProgressBoard());
+        new Leader(
+            term,
+            scheduler,
+            topology,
+            machines,
+            production,
+            branches,
+            new ProgressBoard(),
+            schemaLimit);
     ApiService.Leading leading = api.lead(leader);
     var staleness = new StalenessCheck(leader);
     var dispatcher = new Dispatcher(leader);

@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param members every node of the cluster, in the order to show them
  * @param adminToken the secret of the built-in administrator
+ * @param schemaHeapBytes the least heap that a node has for each schema that it holds
  */
 public record CatalogSettings(
-    Path folder, Topology topology, List<Member> members, Token adminToken) {}
+    Path folder, Topology topology, List<Member> members, Token adminToken, long schemaHeapBytes) {}

@@ -106,7 +106,8 @@ final class TestCatalog implements AutoCloseable {
             folder.resolve(id.name()),
             new Topology(production.replicas(), branches.replicas(), ids),
             members,
-            new Token(ADMIN_TOKEN));
+            new Token(ADMIN_TOKEN),
+            16 << 20);
     replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
   }
 

@@ -25,7 +25,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             node.folder().resolve("catalog"),
             node.topology(),
             members,
-            new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)));
+            new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
+            Memory.schemaBytes(node.cluster(), node.topology()));
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(
         catalog,

@@ -2,7 +2,9 @@ package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.net.Topology;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,6 +49,16 @@ public final class Memory {
    */
   static long storageBytes(NodeConfig node) {
     return (node.memory().bytes() - FIXED_BYTES) * 2 / 5;
+  }
+
+  /** Returns the heap for one shard's schema where that is least. Schemas may take half a heap. */
+  static long schemaBytes(ClusterConfig cluster, Topology topology) {
+    long least = Long.MAX_VALUE;
+    for (NodeConfig node : cluster.nodes()) {
+      int schemas = node.role() == NodeRole.SHARD ? Placement.shardsOn(node, topology).size() : 1;
+      least = Math.min(least, heapBytes(node) / 2 / Math.max(1, schemas));
+    }
+    return least;
   }
 
   private static long heapBytes(NodeConfig node) {

@@ -18,7 +18,8 @@ public record Leader(
     Map<NodeId, String> machines,
     Shards production,
     Shards branches,
-    ProgressBoard board) {
+    ProgressBoard board,
+    SchemaLimit schemaLimit) {
   public Shards shardsOf(DatabaseId database) {
     return database.equals(DatabaseId.PRODUCTION) ? production : branches;
   }

@@ -83,6 +83,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         Branch.Definition now = term.state().branch(database).definition();
         SchemaChange edits = now.edits().then(result.change());
         refuseNewCounters(edits);
+        SchemaLimit.requireSmallFills(edits);
         plan(
             SwitchPlan.edit(
                 now.version(), result.change(), new SwitchPlan.Anchor(now.baseVersion(), edits)),
@@ -244,7 +245,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
         notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i)));
       }
     }
-    return new Edited(schema.version(), editor.change(), notices);
+    SchemaChange change = editor.change();
+    leader.schemaLimit().require(schema, change);
+    return new Edited(schema.version(), change, notices);
   }
 
   private static Ddl asDdl(Parsed parsed) {

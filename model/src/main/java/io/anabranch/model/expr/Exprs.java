@@ -51,7 +51,8 @@ public final class Exprs {
   private Exprs() {}
 
   public static Constant constant(Type type, @Nullable Object value) {
-    return new Constant(type, value == null ? null : Values.encode(type, value));
+    return new Constant(
+        type, value == null ? null : ConstantBudget.charge(Values.encode(type, value)));
   }
 
   public static @Nullable Object value(Constant constant) {

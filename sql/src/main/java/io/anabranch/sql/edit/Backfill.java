@@ -86,8 +86,9 @@ final class Backfill {
     if (table.origin != null) {
       Expr net = table.lineage.net(version);
       if (Exprs.columns(net).isEmpty()) {
-        // What would fail on every row fails now, even if the table is empty.
-        Evaluator.constant(net, List.of(), context.environment());
+        // What would fail on every row fails now, even if the table is empty. The value
+        // also counts as a constant, since each shard will hold it as one.
+        Exprs.constant(net.type(), Evaluator.constant(net, List.of(), context.environment()));
       }
     }
   }

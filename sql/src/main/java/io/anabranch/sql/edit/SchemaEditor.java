@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.expr.ConstantBudget;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -20,6 +21,7 @@ import java.util.Set;
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
 public final class SchemaEditor {
   private final SchemaDraft schema;
+  private final ConstantBudget constants = new ConstantBudget();
 
   /** Starts a series of statements, which are given one by one. */
   public SchemaEditor(Schema base, EditContext context) {
@@ -85,6 +87,10 @@ public final class SchemaEditor {
   }
 
   private void run(Ddl statement) {
+    constants.run(() -> edit(statement));
+  }
+
+  private void edit(Ddl statement) {
     switch (statement) {
       case Ddl.CreateTable create -> createTable(create);
       case Ddl.CreateType create -> new EnumEdits(schema).create(create);

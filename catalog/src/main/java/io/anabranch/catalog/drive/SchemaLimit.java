@@ -1,0 +1,71 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.ConstantBudget;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import java.util.List;
+
+/**
+ * Refuses a schema that some node could not hold. Each shard has its own copies of all of it, and a
+ * change that is in a shard's log must be applied at every start.
+ *
+ * @param heapBytes the least heap that any shard or catalog node has for each schema that it holds
+ */
+public record SchemaLimit(long heapBytes) {
+  /** These cover the old and the new schema, as both are held during a change. */
+  private static final long HEAP_PER_TREE = 4_000;
+
+  private static final long HEAP_PER_COLUMN = 400;
+  private static final long HEAP_PER_ENCODED_BYTE = 6;
+
+  /** Throws {@link Stopped} if the change makes the schema too large. It may always shrink. */
+  void require(Schema before, SchemaChange change) {
+    long needed = heapOf(change.applyTo(before));
+    if (needed > heapBytes && needed > heapOf(before)) {
+      throw new Stopped(
+          Failure.of(
+              new SqlException(
+                  SqlState.PROGRAM_LIMIT_EXCEEDED,
+                  ("the schema would take %d MB of heap on each shard, and the smallest node has %d MB for it;"
+                          + " drop tables or comments, or give the nodes more memory")
+                      .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20))));
+    }
+  }
+
+  /** Throws unless the values with which all of a branch's edits fill new columns fit a budget. */
+  static void requireSmallFills(SchemaChange edits) {
+    new ConstantBudget()
+        .run(() -> {
+          for (TableChange table : edits.tables()) {
+            if (table instanceof TableChange.Altered altered) {
+              altered.rows().values().stream()
+                  .filter(value -> Exprs.columns(value).isEmpty())
+                  .forEach(SchemaLimit::charge);
+            }
+          }
+        });
+  }
+
+  private static void charge(Expr fill) {
+    Exprs.constant(fill.type(), Evaluator.constant(fill, List.of(), Environment.DEFAULT));
+  }
+
+  private static long heapOf(Schema schema) {
+    long bytes = HEAP_PER_ENCODED_BYTE * Wire.encode(Schema.class, schema).length();
+    for (Table table : schema.tables()) {
+      bytes += HEAP_PER_TREE * (1 + table.indexes().size() + table.checks().size());
+      bytes += HEAP_PER_COLUMN * table.columns().size();
+    }
+    return bytes;
+  }
+}
