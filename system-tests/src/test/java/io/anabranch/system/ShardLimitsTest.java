@@ -8,8 +8,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
@@ -58,6 +60,78 @@ class ShardLimitsTest {
   @Test
   void aStatementThatReturnsMoreThanTheLimitLeavesNothing() throws SQLException {
     assertLeavesNothing("54000", "UPDATE t SET memo = repeat('x', 100000) RETURNING memo");
+  }
+
+  @Test
+  void anUpdateOrAGeneratedColumnCannotTakeARowPastItsLimit() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE grown (id int PRIMARY KEY, body text, n int, pad text GENERATED ALWAYS AS (repeat('x', n)) STORED)",
+        "INSERT INTO grown VALUES (1, repeat('x', 4000000), 0)",
+        "UPDATE grown SET body = body || repeat('x', 4388000)");
+
+    assertTooLarge(
+        "UPDATE grown SET body = body || repeat('x', 1000)",
+        "UPDATE grown SET n = 1000",
+        "INSERT INTO grown VALUES (1, '', 0) ON CONFLICT (id) DO UPDATE SET body = grown.body || repeat('x', 1000)",
+        "INSERT INTO grown VALUES (2, '', 8389000)");
+    assertThat(cluster.query(PRODUCTION, "SELECT length(body) + n FROM grown"))
+        .containsExactly("8388000");
+  }
+
+  @Test
+  void aRowThatAMergeMadeTooLargeCanBeReadChangedAndShrunk() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE doubled (id int PRIMARY KEY, flag boolean, body text)",
+        "INSERT INTO doubled VALUES (1, false, repeat('x', 5000000))");
+    cluster.ok("branch", "create", "twice");
+    cluster.execute("twice", "ALTER TABLE doubled ALTER body TYPE text USING body || body");
+    for (String step : List.of("request", "approve", "apply")) {
+      cluster.ok("merge", step, "twice");
+    }
+
+    cluster.execute(
+        PRODUCTION,
+        "UPDATE doubled SET flag = true",
+        "UPDATE doubled SET body = left(body, 9000000)");
+    assertTooLarge("UPDATE doubled SET body = body || 'x'");
+    assertThat(cluster.query(PRODUCTION, "SELECT length(body) FROM doubled WHERE flag"))
+        .containsExactly("9000000");
+  }
+
+  @Test
+  void aQueryCannotComputeARowOfAnySize() throws SQLException {
+    String values =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "repeat(memo, 2000000 + " + i + ")")
+            .collect(Collectors.joining(", "));
+
+    assertTooLarge(
+        "SELECT " + values + " FROM t WHERE id = 1",
+        "SELECT id FROM t WHERE id < 3 ORDER BY " + values + " LIMIT 1",
+        "SELECT count(*) FROM t WHERE id < 3 GROUP BY " + values,
+        "DELETE FROM t WHERE id = 1 RETURNING " + values);
+  }
+
+  @Test
+  void theIndexEntriesOfARowHaveALimitTogether() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE indexed (id int PRIMARY KEY, body text); CREATE INDEX ON indexed (body); CREATE INDEX ON indexed (upper(body))",
+        "INSERT INTO indexed VALUES (1, repeat('x', 4190000))");
+
+    assertTooLarge(
+        "INSERT INTO indexed VALUES (2, repeat('x', 4200000))",
+        "UPDATE indexed SET body = repeat('x', 4200000)");
+  }
+
+  private static void assertTooLarge(String... statements) {
+    for (String statement : statements) {
+      assertThat(stateOf(() -> cluster.execute(PRODUCTION, statement)))
+          .as(statement)
+          .isEqualTo("54000");
+    }
   }
 
   private static void assertLeavesNothing(String state, String statement) throws SQLException {

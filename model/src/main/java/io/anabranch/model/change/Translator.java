@@ -12,6 +12,7 @@ import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowFormat;
+import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
@@ -123,11 +124,12 @@ public final class Translator {
   /**
    * Replaces the buffer's content with a row in the new layout.
    *
-   * @throws SqlException if a value cannot be converted
+   * @throws SqlException if a value cannot be converted, or the row grows by too much
    */
   public void translate(byte[] row, int from, int length, Buffer out) {
     RowView source = frame.row(row, from, length).view();
     RowFormat.begin(out);
+    long most = (long) length + RowLimits.COMPUTED_BYTES;
     for (Step step : steps) {
       if (step instanceof Copy copy) {
         source.copyFields(copy.first(), copy.last(), out);
@@ -143,6 +145,7 @@ public final class Translator {
       } else if (step instanceof Compute compute) {
         RowFormat.put(compute.type(), compute.value().evaluate(frame), out);
       }
+      RowLimits.require(out.length(), most);
     }
     lastRow = out;
   }

@@ -1,6 +1,7 @@
 package io.anabranch.model.row;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.LargeWork;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,6 +12,9 @@ public final class Buffer {
   /** Reads or writes eight bytes at once, since no branch predicts the end of a loop over a few. */
   static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+  private static final int KEPT_BYTES = 512;
+  private static final int LARGE_BYTES = 1 << 20;
 
   private byte[] array = new byte[128];
   private int length;
@@ -27,6 +31,14 @@ public final class Buffer {
   public Buffer clear() {
     length = 0;
     return this;
+  }
+
+  /** Empties it, and gives up the room that a long content took. */
+  public void release() {
+    length = 0;
+    if (array.length > KEPT_BYTES) {
+      array = new byte[KEPT_BYTES];
+    }
   }
 
   public void put(int oneByte) {
@@ -74,6 +86,11 @@ public final class Buffer {
     }
   }
 
+  /** Doubling would waste megabytes on a large row that only gains a last small field. */
+  private static int grownSize(int present, int needed) {
+    return needed > LARGE_BYTES ? needed + needed / 8 : Math.max(needed, 2 * present);
+  }
+
   public Bytes toBytes() {
     return Bytes.wrap(Arrays.copyOf(array, length));
   }
@@ -84,7 +101,8 @@ public final class Buffer {
   }
 
   private byte[] grow(int count) {
-    array = Arrays.copyOf(array, Math.max(length + count, 2 * array.length));
+    LargeWork.expect(length + count);
+    array = Arrays.copyOf(array, grownSize(array.length, length + count));
     return array;
   }
 }

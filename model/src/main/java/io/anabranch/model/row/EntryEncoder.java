@@ -67,9 +67,14 @@ public final class EntryEncoder {
    * @throws SqlException if an expression fails on the row
    */
   public @Nullable Entry encode(Bytes key, Bytes row) {
-    return encode(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch)
-        ? new Entry(scratch.toBytes(), prefixLength, hasNull)
-        : null;
+    try {
+      return encode(key.array(), 0, key.length(), row.array(), 0, row.length(), scratch)
+          ? new Entry(scratch.toBytes(), prefixLength, hasNull)
+          : null;
+    } finally {
+      scratch.release();
+      frame.view().release();
+    }
   }
 
   /** Replaces the buffer's content with a row's entry, or returns false if the row has none. */

@@ -75,6 +75,11 @@ public final class RowView {
     return at;
   }
 
+  /** Lets go of the row. No field may be read until the next is wrapped. */
+  public void release() {
+    bytes = Bytes.EMPTY.array();
+  }
+
   /** Reads a header of any form, and returns where its field ends. */
   private int readHeader(byte[] row, int at, int end, int field) {
     int header = row[at++] & 0x7F;
@@ -87,6 +92,16 @@ public final class RowView {
 
   static SqlException corrupt(String how) {
     return new SqlException(SqlState.DATA_CORRUPTED, "a stored row " + how);
+  }
+
+  /** Returns the length of a row whose fields were all found. */
+  public int length() {
+    return lengthOfFirst(lengths.length);
+  }
+
+  /** Returns the length that the row would have with only its first fields. */
+  public int lengthOfFirst(int fields) {
+    return 1 + starts[fields] - starts[0];
   }
 
   public boolean isNull(int field) {

@@ -3,6 +3,7 @@ package io.anabranch.model.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form, the order and the limits of values.
@@ -48,11 +50,23 @@ public final class Values {
         });
   }
 
+  /** Returns about how many bytes a value takes. */
+  public static long weight(@Nullable Object value) {
+    return switch (value) {
+      case String text -> text.length();
+      case Bytes bytes -> bytes.length();
+      case BigDecimal number -> Long.BYTES + number.unscaledValue().bitLength() / Byte.SIZE;
+      case Json json -> json.toString().length();
+      case null, default -> Long.BYTES;
+    };
+  }
+
   public static Object decode(Type type, Bytes stored) {
     return decode(type, stored.array(), 0, stored.length());
   }
 
   public static Object decode(Type type, byte[] bytes, int from, int length) {
+    LargeWork.expect(length);
     return switch (type.kind()) {
       case BOOLEAN -> bytes[from] != 0;
       case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> readLong(bytes, from, length);

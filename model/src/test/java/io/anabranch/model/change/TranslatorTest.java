@@ -69,6 +69,18 @@ class TranslatorTest {
     }
   }
 
+  @Test
+  void aRowCannotGrowWithoutBound() {
+    Expr wide = Typing.function("repeat", List.of(Exprs.constant(Type.TEXT, "x"), AMOUNT));
+    List<Expr> values = List.of(ID, wide, wide, wide, wide);
+    var translator = new Translator(new RowMapping(SMALL, layoutOf(values), values));
+
+    assertThat(translator.translate(ROWS.encode(List.of(1L, 8_000_000L))).row().length())
+        .isGreaterThan(32_000_000);
+    assertThatThrownBy(() -> translator.translate(ROWS.encode(List.of(1L, 8_400_000L))))
+        .hasMessageContaining("row is too big");
+  }
+
   private static Expr converted(RandomValues random, Layout.Field field) {
     Expr column = new Expr.ColumnRef(field.type(), field.id());
     Type type =

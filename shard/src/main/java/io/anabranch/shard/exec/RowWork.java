@@ -14,6 +14,7 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.CompiledPlan;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.term.LocalShard;
@@ -75,6 +76,10 @@ final class RowWork {
    * Inserts a row. Returns false if it did nothing, and so needs none of the locks that it took.
    */
   boolean insert(Bytes given) {
+    return MemoryAccount.LARGE_ROWS.run(() -> insertNew(given));
+  }
+
+  private boolean insertNew(Bytes given) {
     Bytes row = rules.complete(given);
     OnConflict onConflict = ((Operation.Insert) plan.operation()).onConflict();
     if (insert(row, onConflict)) {
@@ -87,7 +92,7 @@ final class RowWork {
 
   /** Works on a candidate, which has this key now. Returns false if it left the row alone. */
   boolean take(Candidate candidate, Bytes key) {
-    boolean affected = change(candidate, key);
+    boolean affected = MemoryAccount.LARGE_ROWS.run(() -> change(candidate, key));
     if (affected) {
       count++;
     }
@@ -172,7 +177,7 @@ final class RowWork {
       if (!matches(row) || !inIndexRanges(key, row)) {
         return null;
       }
-      Bytes after = rules.complete(plan.assign(frame.row(row), row));
+      Bytes after = rules.complete(plan.assign(frame, row), row);
       return rules.key(after).equals(key)
               && rules.uniqueValues(after).equals(rules.uniqueValues(row))
           ? after
@@ -194,7 +199,7 @@ final class RowWork {
   }
 
   private void replace(Bytes key, Bytes before, Bytes assigned) {
-    Bytes after = rules.complete(assigned);
+    Bytes after = rules.complete(assigned, before);
     int home =
         plan.assignsShardKey() ? rules.shardOf(after, shard.router().shardCount()) : shard.shard();
     if (home == shard.shard()) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.store.Snapshot;
@@ -72,7 +73,7 @@ public final class ScanQueue {
     line.waiting.add(() ->
         shard
             .scheduler()
-            .offload(() -> scan.next(shard.scheduler()::nanos))
+            .offload(() -> MemoryAccount.LARGE_SCANS.run(() -> scan.next(shard.scheduler()::nanos)))
             .whenCompleteAsync(
                 (value, failure) -> {
                   line.running--;

@@ -1,6 +1,7 @@
 package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.LargeWork;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -9,9 +10,11 @@ import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowFormat;
+import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Values;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Operation.Assignment;
@@ -21,11 +24,11 @@ import io.anabranch.protocol.sql.Tuple;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A plan's expressions, compiled for its table. Any thread may evaluate them. */
 public final class CompiledPlan {
-  private record Setter(int field, Evaluator value) {}
 
   private final Plan.Definition definition;
   private final Layout layout;
@@ -40,7 +43,7 @@ public final class CompiledPlan {
   private final List<Type> resultTypes;
   private final List<Evaluator> keys;
   private final List<Evaluator> aggregated;
-  private final List<Setter> setters;
+  private final ComputedFields setters;
   private final boolean assignsShardKey;
   private final boolean volatileCondition;
 
@@ -120,11 +123,11 @@ public final class CompiledPlan {
     this.keys = compile(parts.keys(), layout);
     this.aggregated = compile(parts.aggregated(), layout);
     this.setters =
-        parts.assignments().stream()
-            .map(set ->
-                new Setter(
-                    rules.field(set.column()), Evaluator.compile(set.value(), rules.layout())))
-            .toList();
+        new ComputedFields(
+            layout,
+            parts.assignments().stream()
+                .collect(
+                    Collectors.toMap(Assignment::column, Assignment::value, (_, last) -> last)));
   }
 
   public Operation operation() {
@@ -182,22 +185,28 @@ public final class CompiledPlan {
       } else {
         RowFormat.put(resultTypes.get(i), output.get(i).evaluate(frame), out);
       }
+      RowLimits.require(out.length(), mostComputed(frame));
     }
     return new Tuple(out.toBytes());
   }
 
-  /** Returns the row, which must be the frame's, after the assignments. */
+  /** Returns the row after the assignments. */
   public Bytes assign(Frame frame, Bytes row) {
-    var values = new ArrayList<>(codec.decode(row));
-    for (Setter setter : setters) {
-      values.set(setter.field(), setter.value().evaluate(frame));
-    }
-    return codec.encode(values);
+    return setters.applyTo(frame.row(row));
   }
 
   /** Returns the values by which the frame's row is sorted or grouped. */
   List<@Nullable Object> keys(Frame frame) {
-    return evaluate(keys, frame);
+    var values = new ArrayList<@Nullable Object>(keys.size());
+    long bytes = 0;
+    for (Evaluator key : keys) {
+      Object value = key.evaluate(frame);
+      bytes += Values.weight(value);
+      LargeWork.expect(bytes);
+      RowLimits.require(bytes, mostComputed(frame));
+      values.add(value);
+    }
+    return values;
   }
 
   List<Evaluator> aggregated() {
@@ -220,11 +229,8 @@ public final class CompiledPlan {
     return expressions.stream().map(expression -> Evaluator.compile(expression, layout)).toList();
   }
 
-  private static List<@Nullable Object> evaluate(List<Evaluator> evaluators, Frame frame) {
-    var values = new ArrayList<@Nullable Object>(evaluators.size());
-    for (Evaluator evaluator : evaluators) {
-      values.add(evaluator.evaluate(frame));
-    }
-    return values;
+  /** A row that is already stored can be read, however large it is. */
+  private static int mostComputed(Frame frame) {
+    return Math.max(RowLimits.COMPUTED_BYTES, frame.view().length());
   }
 }

@@ -7,7 +7,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowFormat;
-import io.anabranch.model.row.RowView;
+import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Layout;
@@ -16,23 +16,18 @@ import io.anabranch.model.type.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives a new row the {@link Hidden} fields that its gateway does not know. It is for one thread.
- */
+/** Gives a new row the {@link Hidden} fields that its gateway does not know. */
 final class HiddenFields {
   private record Field(Type type, @Nullable Evaluator preset) {}
 
   private final int visibleCount;
-  private final RowView view;
-  private final Frame frame;
+  private final Layout visible;
   private final List<Field> fields;
-  private final Buffer out = new Buffer();
 
   HiddenFields(Table table) {
-    Layout visible = Hidden.strip(table).layout();
+    visible = Hidden.strip(table).layout();
     visibleCount = visible.fields().size();
-    view = new RowView(visible);
-    frame = new Frame(visible);
+
     fields = Hidden.columnsOf(table).stream().map(column -> field(column, visible)).toList();
   }
 
@@ -50,19 +45,22 @@ final class HiddenFields {
 
   /** A row that was updated, or that moved here from another shard, has them already. */
   Bytes addTo(Bytes row) {
-    if (view.wrapFirst(visibleCount, row.array(), 0, row.length()) < row.length()) {
+    Frame frame = new Frame(visible);
+    if (frame.view().wrapFirst(visibleCount, row.array(), 0, row.length()) < row.length()) {
       return row;
     }
-    out.clear().put(row.array());
+    Buffer out = new Buffer();
+    out.put(row.array());
     frame.row(row);
     for (Field field : fields) {
-      RowFormat.put(field.type(), value(field), out);
+      RowFormat.put(field.type(), value(field, frame), out);
+      RowLimits.require(out.length(), (long) row.length() + RowLimits.COMPUTED_BYTES);
     }
     return out.toBytes();
   }
 
   /** No insert may fail over the default of a column that its table no longer has. */
-  private @Nullable Object value(Field field) {
+  private static @Nullable Object value(Field field, Frame frame) {
     try {
       return field.preset() == null ? null : field.preset().evaluate(frame);
     } catch (SqlException _) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.query;
 
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,12 @@ public final class MemoryAccount implements AutoCloseable {
 
   private static final long SMALL_BYTES = 64 << 10;
   private static final long FIRST_STEP_BYTES = 4 << 10;
+
+  /** The copies that working on one row makes are in no account, so large rows take turns. */
+  public static final LargeWork LARGE_ROWS = new LargeWork(1 << 20, 256 << 20);
+
+  /** Scans off the loops have turns of their own, so that no loop waits for a long query. */
+  public static final LargeWork LARGE_SCANS = new LargeWork(1 << 20, 256 << 20);
 
   private long used;
   private long reserved;

@@ -1,6 +1,7 @@
 package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.LargeWork;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
@@ -59,6 +60,10 @@ public final class Scan implements AutoCloseable {
 
   /** Runs a slice. The clock ends it early if the plan's expressions are costly. */
   public Slice next(LongSupplier nanos) {
+    return MemoryAccount.LARGE_ROWS.run(() -> slice(nanos));
+  }
+
+  private Slice slice(LongSupplier nanos) {
     long start = nanos.getAsLong();
     long scanned = 0;
     for (int count = 1; !ended && scanned < SLICE_BYTES && !sink.full(); count++) {
@@ -70,10 +75,12 @@ public final class Scan implements AutoCloseable {
         ended = true;
       } else {
         scanned += ROW_COST_BYTES + row.length();
+        LargeWork.expect(row.length());
         frame.row(row);
         ended = (!filters || plan.matches(frame)) && !sink.add(frame, row);
       }
     }
+    frame.view().release();
     List<Tuple> results = sink.take(ended);
     boolean more = !ended || !sink.isEmpty();
     if (more) {

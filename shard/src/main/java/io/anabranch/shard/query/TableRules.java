@@ -2,14 +2,15 @@ package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
-import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Check;
@@ -22,6 +23,7 @@ import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -37,7 +39,8 @@ public final class TableRules {
     }
   }
 
-  private record Computed(int field, Evaluator value) {}
+  /** No value's form in a key is more than so many times as long as its stored form. */
+  private static final int KEY_BYTES_PER_BYTE = 16;
 
   private record Condition(String name, Evaluator holds) {}
 
@@ -48,10 +51,11 @@ public final class TableRules {
   private final RowCodec codec;
   private final Frame frame;
   private final RowView view;
-  private final Buffer scratch = new Buffer();
+  private final int visibleFields;
+  private final int keyParts;
   private final int shardKeyField;
   private final @Nullable HiddenFields hidden;
-  private final List<Computed> generated = new ArrayList<>();
+  private final @Nullable ComputedFields generated;
   private final List<Condition> checks = new ArrayList<>();
   private final List<Encoder> encoders = new ArrayList<>();
   private final List<Encoder> uniques;
@@ -65,12 +69,17 @@ public final class TableRules {
     this.frame = new Frame(layout);
     this.hidden = Hidden.hasColumns(table) ? new HiddenFields(table) : null;
     this.shardKeyField = field(table.shardKey());
-    for (int field = 0; field < table.columns().size(); field++) {
-      Expr expression = table.columns().get(field).generated();
-      if (expression != null) {
-        generated.add(new Computed(field, Evaluator.compile(expression, layout)));
+    this.visibleFields = Hidden.strip(table).columns().size();
+    this.keyParts =
+        table.indexes().stream().mapToInt(index -> index.parts().size() + layout.key().size()).sum()
+            + layout.key().size();
+    var expressions = new HashMap<ColumnId, Expr>();
+    for (Column column : table.columns()) {
+      if (column.generated() != null) {
+        expressions.put(column.id(), column.generated());
       }
     }
+    this.generated = expressions.isEmpty() ? null : new ComputedFields(layout, expressions);
     // PostgreSQL tries checks in the order of their names.
     table.checks().stream()
         .sorted(Comparator.comparing(Check::name))
@@ -101,27 +110,82 @@ public final class TableRules {
     return table.columns().stream().map(Column::id).toList().indexOf(column);
   }
 
-  /** Returns the row with its generated columns computed, or throws the rule that it breaks. */
+  /** Returns a new row with its generated columns computed, or throws the rule that it breaks. */
   public Bytes complete(Bytes given) {
-    Bytes row = hidden == null ? given : hidden.addTo(given);
-    Bytes completed = row;
-    if (!generated.isEmpty()) {
-      var values = new ArrayList<>(codec.decode(row));
-      frame.row(row);
-      generated.forEach(column -> values.set(column.field(), column.value().evaluate(frame)));
-      completed = codec.encode(values);
+    return complete(given, null);
+  }
+
+  /**
+   * Does the same for a row that replaces another, which may be past a limit if it does not grow.
+   */
+  public Bytes complete(Bytes given, @Nullable Bytes replaced) {
+    try {
+      Bytes row = hidden == null ? given : hidden.addTo(given);
+      Bytes completed = generated == null ? row : generated.applyTo(frame.row(row));
+      requireSize(completed, replaced);
+      validate(completed);
+      return completed;
+    } finally {
+      letGo();
     }
-    validate(completed);
-    return completed;
+  }
+
+  private void requireSize(Bytes row, @Nullable Bytes replaced) {
+    if (row.length() > RowLimits.STORED_BYTES) {
+      int bytes = view.wrap(row).lengthOfFirst(visibleFields);
+      if (replaced == null || bytes > view.wrap(replaced).lengthOfFirst(visibleFields)) {
+        RowLimits.require(bytes, RowLimits.STORED_BYTES);
+      }
+    }
+    if (fallible.isEmpty()
+        && (long) row.length() * keyParts * KEY_BYTES_PER_BYTE < RowLimits.KEYS_BYTES) {
+      return;
+    }
+    long most = RowLimits.KEYS_BYTES;
+    if (keysBytes(row, most) > most) {
+      most = replaced == null ? most : keysBytes(replaced, Long.MAX_VALUE);
+      if (keysBytes(row, most) > most) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the key and the index entries of a row of \"%s\" take more than %d MB"
+                .formatted(table.name(), RowLimits.KEYS_BYTES >> 20),
+            null,
+            "Index a hash or a prefix of the long value.");
+      }
+    }
+  }
+
+  /** Adds up a row's key and entries, and stops once they are past a size. */
+  private long keysBytes(Bytes row, long most) {
+    Bytes key = key(row);
+    long bytes = key.length();
+    for (int i = 0; i < encoders.size() && bytes <= most; i++) {
+      EntryEncoder.Entry entry = entryIfAny(encoders.get(i), key, row);
+      bytes += entry == null ? 0 : entry.bytes().length();
+    }
+    return bytes;
+  }
+
+  /** A shard caches the rules of thousands of tables, so they must not hold on to rows. */
+  private void letGo() {
+    view.release();
+    frame.view().release();
   }
 
   public Bytes key(Bytes row) {
-    codec.key(view.wrap(row), scratch);
-    return scratch.toBytes();
+    return codec.key(row);
   }
 
   /** Throws if the row breaks a rule other than uniqueness. */
   public void validate(Bytes row) {
+    try {
+      check(row);
+    } finally {
+      letGo();
+    }
+  }
+
+  private void check(Bytes row) {
     List<Column> columns = table.columns();
     view.wrap(row);
     for (int field = 0; field < columns.size(); field++) {

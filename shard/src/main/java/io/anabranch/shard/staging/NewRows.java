@@ -26,6 +26,8 @@ public final class NewRows {
   /** The heap that a piece takes for each byte of its entries, until it is logged. */
   private static final int HEAP_PER_BYTE = 3;
 
+  private static final long MOST_GROWTH_BYTES = 2 << 20;
+
   private final RowVersion.Origin origin;
   private final int count;
   private final List<Locks> locks = new ArrayList<>();
@@ -38,14 +40,22 @@ public final class NewRows {
     this.count = count;
   }
 
-  /** Returns null if a row breaks a rule, or two have the same key or unique value. */
+  /**
+   * Returns null if a row breaks a rule, if two have the same key or unique value, or if generated
+   * columns make the piece far larger than its rows were when it was measured.
+   */
   public static @Nullable NewRows of(
       RowVersion.Origin origin, List<Bytes> given, TableRules rules) {
     var piece = new NewRows(origin, given.size());
     var rows = new ArrayList<Piece.Entry>(given.size());
+    long room = 2 * Bytes.totalLength(given) + MOST_GROWTH_BYTES;
     try {
       for (Bytes row : given) {
         Bytes completed = rules.complete(row);
+        room -= completed.length();
+        if (room < 0) {
+          return null;
+        }
         rows.add(new Piece.Entry(rules.key(completed), completed));
       }
     } catch (SqlException _) {

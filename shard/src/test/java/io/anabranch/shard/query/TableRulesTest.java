@@ -1,0 +1,57 @@
+package io.anabranch.shard.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TableRulesTest {
+  private static final ColumnId KEY = new ColumnId(2);
+  private static final Column COLUMN = new Column(KEY, "k", Type.TEXT, true, null, null, null);
+  private static final Index INDEX =
+      new Index(
+          new IndexId(4),
+          "t_k",
+          List.of(new Index.Part(COLUMN.reference(), false, false)),
+          null,
+          true,
+          false,
+          null);
+
+  @Test
+  void theRulesOfManyTablesKeepNoRows() {
+    var table =
+        new Table(
+            new TableId(1),
+            "t",
+            List.of(COLUMN),
+            new Table.PrimaryKey(new IndexId(3), "t_pkey", List.of(KEY)),
+            KEY,
+            List.of(INDEX),
+            List.of(),
+            null,
+            null);
+    var rules = new TableRules(table);
+    WeakReference<byte[]> row = write(rules);
+
+    System.gc();
+    assertThat(row.refersTo(null)).isTrue();
+    assertThat(rules.table()).isEqualTo(table);
+  }
+
+  private static WeakReference<byte[]> write(TableRules rules) {
+    Bytes row = rules.complete(rules.codec().encode(List.of("x".repeat(1_000_000))));
+    assertThat(rules.entry(INDEX.id(), rules.key(row), row)).isNotNull();
+    assertThat(rules.uniqueValues(row)).hasSize(1);
+    return new WeakReference<>(row.array());
+  }
+}
