@@ -6,6 +6,7 @@ import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.JSONB;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
@@ -17,8 +18,9 @@ import io.anabranch.model.type.Json.Array;
 import io.anabranch.model.type.Json.Members;
 import io.anabranch.model.type.Type;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -192,10 +194,14 @@ final class JsonFunctions {
   }
 
   private static boolean containsAll(List<Json> held, List<Json> wanted) {
-    Set<Bytes> exact = held.stream().map(Json::sortKey).collect(Collectors.toSet());
+    Set<Bytes> missing =
+        wanted.stream().map(Json::sortKey).collect(Collectors.toCollection(HashSet::new));
+    for (Iterator<Json> each = held.iterator(); each.hasNext() && !missing.isEmpty(); ) {
+      missing.remove(each.next().sortKey());
+    }
     return wanted.stream()
         .allMatch(part ->
-            exact.contains(part.sortKey())
+            !missing.contains(part.sortKey())
                 || ((part instanceof Array || part instanceof Members)
                     && held.stream().anyMatch(element -> contains(element, part))));
   }
@@ -206,15 +212,13 @@ final class JsonFunctions {
       members.putAll(second.members());
       return new Members(members);
     }
-    return new Array(Stream.concat(elements(left).stream(), elements(right).stream()).toList());
+    return Json.arrayOf(Iterables.concat(elements(left), elements(right)));
   }
 
   private static Json withoutKey(Json value, String key) {
     return value instanceof Array array
-        ? new Array(
-            array.elements().stream()
-                .filter(element -> !element.equals(new Json.Text(key)))
-                .toList())
+        ? Json.arrayOf(
+            Iterables.filter(array.elements(), element -> !element.equals(new Json.Text(key))))
         : edit(value, List.of(key), Ints::tryParse, null, false);
   }
 
@@ -259,15 +263,13 @@ final class JsonFunctions {
       return new Members(members);
     }
     if (value instanceof Array array && index != null) {
-      List<Json> elements = new ArrayList<>(array.elements());
+      List<Json> elements = array.elements();
       int at = Math.clamp(index < 0 ? index + elements.size() : index, 0, elements.size());
-      if (old != null) {
-        elements.remove(at);
-      }
-      if (changed != null) {
-        elements.add(at, changed);
-      }
-      return new Array(elements);
+      return Json.arrayOf(
+          Iterables.concat(
+              elements.subList(0, at),
+              changed == null ? List.of() : List.of(changed),
+              elements.subList(old == null ? at : at + 1, elements.size())));
     }
     return value;
   }
@@ -280,7 +282,7 @@ final class JsonFunctions {
                   Maps.filterValues(object.members(), member -> !(member instanceof Json.Null)),
                   JsonFunctions::stripNulls));
       case Array array ->
-          new Array(array.elements().stream().map(JsonFunctions::stripNulls).toList());
+          Json.arrayOf(Iterables.transform(array.elements(), JsonFunctions::stripNulls));
       default -> value;
     };
   }

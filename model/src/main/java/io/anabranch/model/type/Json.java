@@ -58,7 +58,10 @@ public sealed interface Json {
   /** An object. Its members are kept in {@link #KEY_ORDER}. */
   record Members(Map<String, Json> members) implements Json {
     public Members {
-      members = ImmutableSortedMap.copyOf(members, KEY_ORDER);
+      members =
+          members instanceof LargeJson.Members
+              ? members
+              : ImmutableSortedMap.copyOf(members, KEY_ORDER);
     }
 
     @Override
@@ -69,6 +72,11 @@ public sealed interface Json {
 
   static Json parse(String text) {
     return JsonText.parse(text);
+  }
+
+  /** Makes an array without holding many elements as objects at once. */
+  static Json arrayOf(Iterable<Json> elements) {
+    return JsonText.array(elements);
   }
 
   /** Returns an object with only that member of a stored value, if it has one with the key. */

@@ -1,12 +1,18 @@
 package io.anabranch.model.type;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -31,11 +37,48 @@ final class JsonText {
                   .build())
           .build();
 
-  private JsonText() {}
+  /** A number such as 1e100000 is far longer once it is read, so a short text needs a bound too. */
+  private static final int MAX_CHARACTERS = 32 << 20;
+
+  private static final int FEW_ELEMENTS = 1_000;
+
+  private final JsonParser parser;
+
+  /** Whether arrays and objects get their contents, or are only checked. */
+  private final boolean builds;
+
+  private long digits;
+
+  private JsonText(JsonParser parser, boolean builds) {
+    this.parser = parser;
+    this.builds = builds;
+  }
 
   static Json parse(String text) {
+    if (text.length() <= LargeJson.SMALL_CHARACTERS) {
+      return parseWhole(text);
+    }
+    parse(text, false);
+    return LargeJson.of(text);
+  }
+
+  static Json parseWhole(String text) {
+    return parse(text, true);
+  }
+
+  static Json array(Iterable<Json> elements) {
+    List<Json> first = Lists.newArrayList(Iterables.limit(elements, FEW_ELEMENTS));
+    if (first.size() < FEW_ELEMENTS) {
+      return new Json.Array(first);
+    }
+    StringBuilder out = new StringBuilder();
+    writeArray(elements, out, 0);
+    return LargeJson.of(out.toString());
+  }
+
+  private static Json parse(String text, boolean builds) {
     try (JsonParser parser = FACTORY.createParser(text)) {
-      Json value = read(parser, parser.nextToken(), 0);
+      Json value = new JsonText(parser, builds).read(parser.nextToken(), 0);
       if (parser.nextToken() != null) {
         throw invalid();
       }
@@ -55,7 +98,11 @@ final class JsonText {
         boolean wanted = key.equals(parser.currentName());
         JsonToken token = parser.nextToken();
         if (wanted) {
-          return read(parser, token, 1);
+          return token.isStructStart() && length > LargeJson.SMALL_CHARACTERS
+              ? ((Json.Members) LargeJson.of(new String(stored, from, length, UTF_8)))
+                  .members()
+                  .get(key)
+              : new JsonText(parser, true).read(token, 1);
         }
         parser.skipChildren();
       }
@@ -65,31 +112,52 @@ final class JsonText {
     }
   }
 
-  private static Json read(JsonParser parser, @Nullable JsonToken token, int depth)
-      throws IOException {
+  private Json read(@Nullable JsonToken token, int depth) throws IOException {
     checkDepth(depth);
     return switch (token) {
       case VALUE_NULL -> new Json.Null();
       case VALUE_TRUE, VALUE_FALSE -> new Json.Bool(parser.getBooleanValue());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-          new Json.Decimal(Numerics.checked(parser.getDecimalValue()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(parser.getDecimalValue());
       case VALUE_STRING -> new Json.Text(checked(parser.getText()));
       case START_ARRAY -> {
         List<Json> elements = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(read(parser, parser.currentToken(), depth + 1));
+          Json element = read(parser.currentToken(), depth + 1);
+          if (builds) {
+            elements.add(element);
+          }
         }
         yield new Json.Array(elements);
       }
       case START_OBJECT -> {
         Map<String, Json> members = new HashMap<>();
         while (parser.nextToken() != JsonToken.END_OBJECT) {
-          members.put(checked(parser.currentName()), read(parser, parser.nextToken(), depth + 1));
+          String name = checked(parser.currentName());
+          Json member = read(parser.nextToken(), depth + 1);
+          if (builds) {
+            members.put(name, member);
+          }
         }
         yield new Json.Members(members);
       }
       case null, default -> throw invalid();
     };
+  }
+
+  private Json number(BigDecimal given) {
+    BigDecimal number = Numerics.checked(given);
+    digits += Math.abs(given.scale());
+    checkLength(digits);
+    return new Json.Decimal(number);
+  }
+
+  private static void checkLength(long characters) {
+    LargeWork.expect(characters);
+    if (characters > MAX_CHARACTERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a jsonb value takes more than " + (MAX_CHARACTERS >> 20) + " MB as text");
+    }
   }
 
   private static String checked(String text) {
@@ -128,14 +196,7 @@ final class JsonText {
     checkDepth(depth);
     String separator = "";
     switch (value) {
-      case Json.Array(List<Json> elements) -> {
-        out.append('[');
-        for (Json element : elements) {
-          write(element, out.append(separator), depth + 1);
-          separator = ", ";
-        }
-        out.append(']');
-      }
+      case Json.Array(List<Json> elements) -> writeArray(elements, out, depth);
       case Json.Members(Map<String, Json> members) -> {
         out.append('{');
         for (var member : members.entrySet()) {
@@ -149,6 +210,17 @@ final class JsonText {
       }
       default -> out.append(value);
     }
+    checkLength(out.length());
+  }
+
+  private static void writeArray(Iterable<Json> elements, StringBuilder out, int depth) {
+    String separator = "";
+    out.append('[');
+    for (Json element : elements) {
+      write(element, out.append(separator), depth + 1);
+      separator = ", ";
+    }
+    out.append(']');
   }
 
   static String quote(String text) {
