@@ -7,6 +7,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.store.build.BuildMemory;
 import io.anabranch.store.build.Threads;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Checksums;
@@ -77,6 +78,7 @@ public final class Storage implements AutoCloseable {
             threads::chore,
             count,
             Math.clamp(sortBytes, (int) MIB, (int) (64 * MIB)),
+            new BuildMemory(Runtime.getRuntime().maxMemory() / 6),
             SMALL_ROWS,
             16 * MIB,
             Folders::freeBytes);
@@ -111,6 +113,7 @@ public final class Storage implements AutoCloseable {
             scheduler::offload,
             2,
             (int) (2 * KIB),
+            new BuildMemory(64 * MIB),
             50,
             4 * KIB,
             freeBytes);

@@ -178,19 +178,14 @@ public final class Builder {
   private void start(Build build) {
     BuildFolder buildFolder = BuildFolder.of(folder.resolve(Long.toString(build.id())), workers);
     Meter meter = new Meter(build.input().tally().count(), builtRows);
-    Job job =
-        new Job(
-            rocks,
-            ledger,
-            loop,
-            buildFolder,
-            new TaskRunner(rocks, workers.forRows(build.input().tally().count()), () -> priority),
-            meter,
-            build);
+    var runner =
+        new TaskRunner(rocks, workers.forRows(build.input().tally().count()), () -> priority);
+    Job job = new Job(rocks, ledger, loop, buildFolder, runner, meter, build);
     jobs.put(build.id(), job);
     workers
         .scheduler()
         .spawn("build", () -> job.run(this::announce))
+        .whenComplete((_, _) -> runner.finish())
         .whenCompleteAsync((built, failure) -> ended(job, built, failure), loop);
   }
 

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class FileSink implements Sink, AutoCloseable {
   private static final long FILE_BYTES = 128 << 20;
 
+  /** Only long keys that start alike bring a file's index to this size. */
+  private static final long MOST_HELD_BYTES = 512 << 10;
+
   private final BuildFolder buildFolder;
   private final String task;
   private final Output output;
@@ -73,7 +76,7 @@ final class FileSink implements Sink, AutoCloseable {
   }
 
   private void startMark(Chunk chunk, int entry) {
-    if (fileBytes >= FILE_BYTES) {
+    if (fileBytes >= FILE_BYTES || (writer != null && writer.heldBytes() >= MOST_HELD_BYTES)) {
       endFile();
     }
     if (writer == null) {
@@ -85,7 +88,7 @@ final class FileSink implements Sink, AutoCloseable {
               output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES,
               buildFolder.caching());
     }
-    mark = chunk.key(entry, last).copy(0, output.groupLength(chunk, entry));
+    mark = pacer.memory().keep(chunk.key(entry, last).copy(0, output.groupLength(chunk, entry)));
   }
 
   private String name() {
@@ -108,7 +111,11 @@ final class FileSink implements Sink, AutoCloseable {
     writer.finish();
     finished.add(
         new SortedFile(
-            output, name(), writer.lastKey(last).copy(0, lastGroupLength), List.copyOf(marks)));
+            output,
+            name(),
+            pacer.memory().keep(writer.lastKey(last).copy(0, lastGroupLength)),
+            List.copyOf(marks),
+            writer.readerBytes()));
     close();
     marks.clear();
     fileBytes = 0;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ import java.util.function.Function;
 /** Merges sorted files in parallel, by key range, with a bounded number open at once. */
 final class Merger {
   private static final int MOST_RUNS = 64;
+  private static final int OPEN_BLOCKS_BYTES = 2 << 20;
 
   private final BuildFolder buildFolder;
   private final TaskRunner runner;
@@ -60,9 +62,10 @@ final class Merger {
       Set<Bytes> cuts,
       Function<Task, Sink> sink) {
     List<List<SortedFile>> runs = MergeScan.runs(files, SortedFile::first, SortedFile::last);
-    for (int pass = 0; runs.size() > MOST_RUNS; pass++) {
+    int mostRuns = mostRuns(files);
+    for (int pass = 0; runs.size() > mostRuns; pass++) {
       List<List<SortedFile>> longer = new ArrayList<>();
-      for (List<List<SortedFile>> group : Lists.partition(runs, MOST_RUNS)) {
+      for (List<List<SortedFile>> group : Lists.partition(runs, mostRuns)) {
         longer.add(
             mergeRuns(
                     name + "-" + pass + "-" + longer.size(),
@@ -74,6 +77,16 @@ final class Merger {
       runs = longer;
     }
     return mergeRuns(name, runs, cuts, sink);
+  }
+
+  /** Each open run holds a block, so fewer are opened at once when entries are large. */
+  private static int mostRuns(List<SortedFile> files) {
+    int largest =
+        files.stream()
+            .mapToInt(file -> Objects.requireNonNullElse(file.readerBytes(), 1))
+            .max()
+            .orElse(1);
+    return Math.clamp(OPEN_BLOCKS_BYTES / largest, 2, MOST_RUNS);
   }
 
   private Product mergeRuns(

@@ -5,13 +5,16 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.TableFile;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finished SST file in a build's folder.
  *
  * @param marks keys at which a merge may be split, starting with the first
+ * @param readerBytes the largest block that a reader must load, or null if that was not recorded
  */
-record SortedFile(Output output, String name, Bytes last, List<Mark> marks) {
+record SortedFile(
+    Output output, String name, Bytes last, List<Mark> marks, @Nullable Integer readerBytes) {
   /** A key, and the bytes from it to the next mark. */
   record Mark(Bytes key, long bytes) {}
 

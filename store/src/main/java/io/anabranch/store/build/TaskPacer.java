@@ -33,6 +33,7 @@ final class TaskPacer {
 
   private final Scheduler scheduler;
   private final Budget budget;
+  private final BuildMemory.Share memory;
   private final LongSupplier processorNanos;
   private final Supplier<Priority> priority;
   private final Runnable requireWanted;
@@ -41,7 +42,12 @@ final class TaskPacer {
   private long keepUntil;
   private int bytes;
 
-  TaskPacer(Workers workers, Supplier<Priority> priority, Runnable requireWanted) {
+  TaskPacer(
+      Workers workers,
+      Supplier<Priority> priority,
+      Runnable requireWanted,
+      BuildMemory.Share memory) {
+    this.memory = memory;
     scheduler = workers.scheduler();
     budget = scheduler.budget();
     processorNanos = workers.builders()::processorNanos;
@@ -50,6 +56,10 @@ final class TaskPacer {
     paidProcessorNanos = processorNanos.getAsLong();
     paidAt = scheduler.nanos();
     keepUntil = paidAt;
+  }
+
+  BuildMemory.Share memory() {
+    return memory;
   }
 
   /** Counts bytes that were read or written. It throws if the build was stopped. */

@@ -20,6 +20,7 @@ final class TaskRunner {
 
   private final Rocks rocks;
   private final Workers workers;
+  private final BuildMemory.Share memory;
   private final Supplier<Priority> priority;
   private final AtomicReference<@Nullable RuntimeException> stop = new AtomicReference<>();
 
@@ -27,10 +28,16 @@ final class TaskRunner {
     this.rocks = rocks;
     this.workers = workers;
     this.priority = priority;
+    this.memory = workers.memory().share();
   }
 
   Workers workers() {
     return workers;
+  }
+
+  /** Gives back the build's memory, once its last task has ended. */
+  void finish() {
+    memory.close();
   }
 
   void cancel() {
@@ -68,7 +75,7 @@ final class TaskRunner {
                     () ->
                         rocks.call(_ -> {
                           requireWanted();
-                          return task.get();
+                          return memory.run(task);
                         })));
   }
 
@@ -104,7 +111,7 @@ final class TaskRunner {
   }
 
   TaskPacer pacer() {
-    return new TaskPacer(workers, this::pace, this::requireWanted);
+    return new TaskPacer(workers, this::pace, this::requireWanted, memory);
   }
 
   /**

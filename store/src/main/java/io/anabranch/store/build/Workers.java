@@ -25,6 +25,7 @@ public record Workers(
     Pool chores,
     int threads,
     int sortBytes,
+    BuildMemory memory,
     long smallRows,
     long leastRangeBytes,
     ToLongFunction<Path> freeBytes) {
@@ -41,6 +42,7 @@ public record Workers(
             chores,
             threads,
             sortBytes,
+            memory,
             smallRows,
             leastRangeBytes,
             freeBytes);

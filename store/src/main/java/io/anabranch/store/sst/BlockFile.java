@@ -2,6 +2,7 @@ package io.anabranch.store.sst;
 
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
+import io.anabranch.base.LargeWork;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
@@ -103,6 +104,7 @@ final class BlockFile implements AutoCloseable {
   /** Replaces the content of a buffer with a block. */
   void read(Format.Handle handle, Encoder into) {
     int size = handle.size();
+    LargeWork.expect(size);
     int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
     byte[] bytes = stored.array();
     byte compression = bytes[at + size];
@@ -115,6 +117,7 @@ final class BlockFile implements AutoCloseable {
       case Format.UNCOMPRESSED -> into.bytes(bytes, at, size);
       case Format.LZ4_COMPRESSED -> {
         int length = Math.toIntExact(in.at(bytes, at).varint());
+        LargeWork.expect(length);
         into.reserve(length);
         into.length(
             Format.LZ4

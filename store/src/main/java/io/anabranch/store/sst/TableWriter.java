@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
   private static final int PARTITION_BYTES = 4 << 10;
   private static final int RESTART_INTERVAL = 16;
+  private static final int SHORT_KEY_BYTES = 64;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int EXTERNAL_FILE_VERSION = 2;
 
-  /** A piece of the index or the filter, and the last key that it covers. */
+  /** A piece of the index or the filter, and a key at or above all that it covers. */
   private record Partition(Bytes lastKey, Bytes content) {}
 
   private final BlockOutput output;
@@ -43,6 +44,9 @@ public final class TableWriter implements AutoCloseable {
 
   private long entries;
   private long blocks;
+  private long indexBytes;
+  private int topBytes;
+  private int largestBlock;
   private long keyBytes;
   private long entryBytes;
 
@@ -58,7 +62,7 @@ public final class TableWriter implements AutoCloseable {
   public void add(Chunk chunk, int from, int to) {
     while (from < to) {
       if (data.size() >= Tuning.BLOCK_BYTES) {
-        endBlock(PARTITION_BYTES);
+        endBlock(separator(chunk, from), PARTITION_BYTES);
       }
       int end = pack(chunk, from, to);
       if (filter != null) {
@@ -119,16 +123,44 @@ public final class TableWriter implements AutoCloseable {
     return into.set(key.array(), Space.PREFIX_BYTES, key.length() - Space.PREFIX_BYTES);
   }
 
+  /** Returns the bytes of the index and its keys, which stay on the heap until the file ends. */
+  public long heldBytes() {
+    return indexBytes;
+  }
+
+  /** Returns the size of the largest block, which may be the index of the partitions. */
+  public int readerBytes() {
+    return Math.max(largestBlock, topBytes);
+  }
+
+  /**
+   * Returns a key that is at or above the last, and below the next entry's. For a long key that is
+   * a prefix of the next, where there is one, or the index would be as large as the data.
+   */
+  private byte[] separator(Chunk chunk, int next) {
+    int length = sharedWithLast(chunk, next) + 1;
+    if (key.length() <= SHORT_KEY_BYTES || length >= chunk.keyLength(next)) {
+      return key.copy();
+    }
+    return new Encoder()
+        .bytes(key.array(), 0, Space.PREFIX_BYTES)
+        .bytes(chunk.data(), chunk.start(next), length)
+        .copy();
+  }
+
   /** Writes the data block, and ends the partitions that have reached a size. */
-  private void endBlock(int partitionBytes) {
-    byte[] lastKey = key.copy();
+  private void endBlock(byte[] lastKey, int partitionBytes) {
     Encoder block = data.finish();
+    largestBlock = Math.max(largestBlock, block.length());
+    indexBytes += lastKey.length;
     index.add(lastKey, output.addCompressed(block.array(), block.length()));
     data.clear();
     blocks++;
     if (index.size() >= partitionBytes) {
       indexPartitions.add(new Partition(Bytes.wrap(lastKey), Bytes.wrap(index.finish().copy())));
       index.clear();
+      topBytes += lastKey.length;
+      indexBytes += lastKey.length;
     }
     if (filter != null && filter.size() >= partitionBytes) {
       filterPartitions.add(new Partition(Bytes.wrap(lastKey), Bytes.wrap(filter.finish())));
@@ -137,7 +169,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Makes the file, which must have an entry, whole and durable. */
   public void finish() {
-    endBlock(0);
+    endBlock(key.copy(), 0);
     output.endData();
     NamedBlock names = new NamedBlock();
     NamedBlock properties = properties().number("rocksdb.data.size", output.offset());

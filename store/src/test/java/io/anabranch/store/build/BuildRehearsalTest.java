@@ -30,6 +30,7 @@ class BuildRehearsalTest {
             scheduler::offload,
             2,
             1 << 20,
+            new BuildMemory(1 << 20),
             0,
             16 << 20,
             Folders::freeBytes);

@@ -21,13 +21,16 @@ import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -159,6 +162,32 @@ class TablesTest {
       db.verifyChecksum();
       return true;
     });
+  }
+
+  @Test
+  void longKeysStayOutOfTheIndex() throws IOException {
+    var random = new Random(1);
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    while (entries.size() < 500) {
+      byte[] key = Arrays.copyOf(key(random).array(), 10_000 + random.nextInt(3) * 10_000);
+      entries.put(Bytes.wrap(key), Bytes.EMPTY);
+    }
+    Path file = write(entries, true);
+
+    assertThat(Files.size(file)).isLessThan(4_000_000);
+    rocks.families().ingest(space.family(), List.of(file));
+    List<TableFile> files = link();
+    try (View view = rocks.view()) {
+      entries.forEach((key, value) -> assertThat(view.get(space, key)).isEqualTo(value));
+      assertThat(read(view.scan(space))).isEqualTo(List.copyOf(entries.entrySet()));
+    }
+    for (Bytes from : List.copyOf(entries.keySet()).subList(100, 120)) {
+      assertThat(
+              read(
+                  new MergeScan(
+                      folder, caching, files, space, new KeyRange(from, null), MergeScan.LATEST)))
+          .isEqualTo(List.copyOf(entries.tailMap(from).entrySet()));
+    }
   }
 
   @Test
