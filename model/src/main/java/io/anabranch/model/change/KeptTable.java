@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A dropped column stays, under its own id.
  *   <li>A rewritten column has its old value, and the value that the merge gave it. While it still
- *       has the latter, the former is right.
+ *       has the latter, the former is right. Of a type that may be long it has only a fingerprint
+ *       of the latter, or a large row would be stored three times.
  *   <li>An added column that differs from row to row has the value that the merge gave it, which
  *       tells whether a client has written another.
  *   <li>One boolean is true in the rows that the merge found, and NULL in those inserted since.
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  */
 record KeptTable(TableChange.Altered merged, Table stored) {
   private static final String FOUND = Hidden.name("found");
+  private static final Set<Type.Kind> LONG_KINDS =
+      Set.of(Type.Kind.TEXT, Type.Kind.VARCHAR, Type.Kind.BYTEA, Type.Kind.JSONB);
 
   /** Returns a visible change with the hidden columns added to its result. */
   static TableChange.Altered keep(
@@ -63,8 +67,15 @@ record KeptTable(TableChange.Altered merged, Table stored) {
       } else if (undo(merged, old.id()).isEmpty()) {
         hidden.add(hidden(new ColumnId(ids.getAsLong()), oldName(old), old.type(), null));
         values.add(old.reference());
-        hidden.add(hidden(new ColumnId(ids.getAsLong()), mergedName(old), value.type(), null));
-        values.add(value);
+        boolean mayBeLong = LONG_KINDS.contains(value.type().kind());
+        Expr mark = mayBeLong ? fingerprint(value) : value;
+        hidden.add(
+            hidden(
+                new ColumnId(ids.getAsLong()),
+                mayBeLong ? fingerprintName(old) : mergedName(old),
+                mark.type(),
+                null));
+        values.add(mark);
       }
     }
     if (!hidden.isEmpty()) {
@@ -149,9 +160,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
           : new Expr.Case(old.type(), List.of(new Expr.When(found, kept)), fill);
     }
     Column present = merged.after().column(old.id());
-    Expr unchanged =
-        new Expr.And(
-            List.of(found, same(present.reference(), stored.column(mergedName(old)).reference())));
+    Expr unchanged = new Expr.And(List.of(found, hasMergedValue(present)));
     Expr back = Preimages.of(forward, old, present);
     if (fill != null) {
       back =
@@ -218,6 +227,21 @@ record KeptTable(TableChange.Altered merged, Table stored) {
 
   private static String oldName(Column column) {
     return Hidden.name("old " + column.id().value());
+  }
+
+  private Expr hasMergedValue(Column present) {
+    return stored
+        .findColumn(fingerprintName(present))
+        .map(mark -> same(fingerprint(present.reference()), mark.reference()))
+        .orElseGet(() -> same(present.reference(), stored.column(mergedName(present)).reference()));
+  }
+
+  private static Expr fingerprint(Expr value) {
+    return Typing.function("anabranch_fingerprint", List.of(value));
+  }
+
+  private static String fingerprintName(Column column) {
+    return Hidden.name("fingerprint " + column.id().value());
   }
 
   private static String mergedName(Column column) {

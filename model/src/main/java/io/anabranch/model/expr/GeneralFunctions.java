@@ -2,6 +2,7 @@ package io.anabranch.model.expr;
 
 import static io.anabranch.model.expr.Library.ANY;
 import static io.anabranch.model.type.Type.Kind.BOOLEAN;
+import static io.anabranch.model.type.Type.Kind.BYTEA;
 import static io.anabranch.model.type.Type.Kind.DOUBLE;
 import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.TEXT;
@@ -45,6 +46,9 @@ final class GeneralFunctions {
     library
         .define("anabranch_shard_of", INTEGER, ANY, INTEGER)
         .as(a -> (long) Sharding.shardOf(a.type(0), a.value(0), (int) Math.max(a.integer(1), 1)));
+    library
+        .define("anabranch_fingerprint", BYTEA, ANY)
+        .as(a -> Values.fingerprint(a.type(0), a.value(0)));
     library
         .define("anabranch_require", BOOLEAN, BOOLEAN, TEXT)
         .as(a -> {

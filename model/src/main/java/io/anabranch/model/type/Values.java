@@ -2,6 +2,8 @@ package io.anabranch.model.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -48,6 +50,17 @@ public final class Values {
           case REAL, DOUBLE, BYTEA, UUID, INTERVAL -> BinaryFormat.format(type, value);
           case ENUM -> ((EnumType.Label) value).position().array();
         });
+  }
+
+  /** Returns at most 33 bytes that are equal only for values that are stored alike. */
+  public static Bytes fingerprint(Type type, Object value) {
+    Bytes stored = encode(type, value);
+    HashFunction hash = Hashing.sha256();
+    // A hash is one byte longer than any value that stands for itself.
+    return stored.length() <= hash.bits() / Byte.SIZE
+        ? stored
+        : Bytes.wrap(
+            Arrays.copyOf(hash.hashBytes(stored.array()).asBytes(), hash.bits() / Byte.SIZE + 1));
   }
 
   /** Returns about how many bytes a value takes. */
