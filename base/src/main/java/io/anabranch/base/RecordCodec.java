@@ -74,6 +74,16 @@ final class RecordCodec implements Codec {
     if (count > all.length) {
       throw new WireException(type.getName() + " has fields that this version does not know");
     }
+    return readFields(in, count);
+  }
+
+  /** Reads as many of a longer record's first fields as this type has. */
+  Object readStart(WireInput in) {
+    return readFields(in, in.count());
+  }
+
+  private Object readFields(WireInput in, int count) {
+    Field[] all = fields.get();
     in.enter();
     var values = new Object[all.length];
     for (int i = 0; i < all.length; i++) {

@@ -44,6 +44,12 @@ public final class Wire {
     return decode(type, bytes.array(), 0, bytes.length());
   }
 
+  /** Decodes the first fields of a record from its first bytes, as a record that has only those. */
+  public static <T extends Record> T decodeStart(Class<T> type, Bytes start) {
+    var in = new WireInput(start.array(), 0, start.length());
+    return type.cast(((RecordCodec) Codecs.of(type)).readStart(in));
+  }
+
   /** Decodes all of a slice, or throws {@link WireException}. */
   public static <T> T decode(Class<T> type, byte[] array, int offset, int length) {
     var in = new WireInput(array, offset, length);

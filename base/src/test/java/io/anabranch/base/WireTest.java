@@ -216,4 +216,15 @@ class WireTest {
     assertThat(Bytes.wrap(joined.toByteArray()).equals(whole)).isTrue();
     assertThat(pieces.get(pieces.size() - 2).array()).isSameAs(longRun);
   }
+
+  @Test
+  void theFirstFieldsOfARecordCanBeReadFromItsFirstBytes() {
+    record Whole(long first, long second, Bytes rest) {}
+    record Start(long first, long second) {}
+    Bytes whole =
+        Wire.encode(Whole.class, new Whole(Long.MIN_VALUE, 7, Bytes.wrap(new byte[1000])));
+
+    assertThat(Wire.decodeStart(Start.class, Bytes.wrap(Arrays.copyOf(whole.array(), 32))))
+        .isEqualTo(new Start(Long.MIN_VALUE, 7));
+  }
 }

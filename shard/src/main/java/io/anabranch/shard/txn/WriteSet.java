@@ -31,6 +31,11 @@ public final class WriteSet {
 
   private static final int COPIES = 3;
 
+  /** The log cuts a large entry into fragments and joins them again, which makes two more. */
+  private static final int COPIES_OF_LARGE = 5;
+
+  private static final int LARGE_BYTES = 1 << 20;
+
   /** One version of a row. The before image is the committed row, not the previous version. */
   public record Write(int step, RowChange change, int cost, @Nullable Write previous) {}
 
@@ -215,7 +220,8 @@ public final class WriteSet {
   }
 
   private static long heapOf(RowChange change) {
-    return OVERHEAD_BYTES + COPIES * sizeOf(change);
+    long size = sizeOf(change);
+    return OVERHEAD_BYTES + (size < LARGE_BYTES ? COPIES : COPIES_OF_LARGE) * size;
   }
 
   private static long sizeOf(RowChange change) {

@@ -10,6 +10,7 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import java.util.ArrayList;
@@ -37,6 +38,11 @@ public record ChangeLog(
    * A stored entry. Its time and running size never fall, so both limits are found by bisection.
    */
   record Stored(long epochMillis, long bytesThrough, Bytes entry) {}
+
+  /** The start of a {@link Stored}, which is all that a search needs of an entry of any size. */
+  record Head(long epochMillis, long bytesThrough) {
+    static final int MOST_BYTES = 32;
+  }
 
   public LogExtent extent() {
     return new LogExtent(first, last, appendedBytes - trimmedBytes);
@@ -77,7 +83,7 @@ public record ChangeLog(
     if (end < first) {
       return this;
     }
-    long bytes = decode(writes.get(Space.LOG, key(end)), end).bytesThrough();
+    long bytes = head(writes.get(Space.LOG, key(end)), end).bytesThrough();
     return new ChangeLog(
         end + 1, last, firstSequence + end + 1 - first, bytes, appendedBytes, newestMillis);
   }
@@ -95,12 +101,17 @@ public record ChangeLog(
       for (long position = from;
           scan.next() && scan.key().copy().equals(key(position));
           position++) {
-        Bytes entry = decode(scan.value().copy(), position).entry();
+        Span value = scan.value();
+        Bytes entry =
+            Wire.decode(Stored.class, value.array(), value.from(), value.length()).entry();
         bytes += entry.length();
         if (bytes > maxBytes && !entries.isEmpty()) {
           break;
         }
         entries.add(entry);
+        if (bytes >= maxBytes) {
+          break;
+        }
       }
     }
     return entries;
@@ -114,9 +125,9 @@ public record ChangeLog(
     long high = last + 1;
     // Usually nothing needs trimming, which a first probe at the oldest entry shows.
     for (long probe = low; low < high; probe = low + (high - low) / 2) {
-      Stored stored = decode(rocks.get(Space.LOG, key(probe)), probe);
-      long keptBytes = appendedBytes - stored.bytesThrough() + stored.entry().length();
-      if (keptBytes > maxBytes || stored.epochMillis() < oldestEpochMillis) {
+      long keptBytes =
+          appendedBytes - (probe == first ? trimmedBytes : head(rocks, probe - 1).bytesThrough());
+      if (keptBytes > maxBytes || head(rocks, probe).epochMillis() < oldestEpochMillis) {
         low = probe + 1;
       } else {
         high = probe;
@@ -129,10 +140,14 @@ public record ChangeLog(
     return Keys.of(firstSequence + position - first);
   }
 
-  private static Stored decode(@Nullable Bytes stored, long position) {
+  private Head head(Rocks rocks, long position) {
+    return head(rocks.getStart(Space.LOG, key(position), Head.MOST_BYTES), position);
+  }
+
+  private static Head head(@Nullable Bytes stored, long position) {
     if (stored == null) {
       throw Failures.damaged("the change log lacks position " + position);
     }
-    return Wire.decode(Stored.class, stored);
+    return Wire.decodeStart(Head.class, stored);
   }
 }

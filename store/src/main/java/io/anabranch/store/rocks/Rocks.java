@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +183,16 @@ public final class Rocks implements AutoCloseable {
 
   public @Nullable Bytes get(Space space, Bytes key) {
     return get(latest, space, key);
+  }
+
+  /** Returns no more than the first bytes of a value, and keeps the rest off the heap. */
+  public @Nullable Bytes getStart(Space space, Bytes key, int mostBytes) {
+    byte[] start = new byte[mostBytes];
+    int length =
+        call(db -> db.get(families.handle(space.family()), latest, space.stored(key), start));
+    return length == RocksDB.NOT_FOUND
+        ? null
+        : Bytes.wrap(Arrays.copyOf(start, Math.min(length, mostBytes)));
   }
 
   /** Returns the value that a crash would leave. */
