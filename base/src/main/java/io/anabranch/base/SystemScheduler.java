@@ -82,8 +82,7 @@ public final class SystemScheduler implements Scheduler {
    */
   @Override
   public <T> CompletableFuture<T> spawn(String name, Supplier<T> task) {
-    return CompletableFuture.supplyAsync(
-        task, Thread.ofPlatform().daemon().priority(Thread.NORM_PRIORITY).name(name)::start);
+    return CompletableFuture.supplyAsync(task, Thread.ofPlatform().daemon().name(name)::start);
   }
 
   @Override
