@@ -48,7 +48,7 @@ public final class NewRows {
       RowVersion.Origin origin, List<Bytes> given, TableRules rules) {
     var piece = new NewRows(origin, given.size());
     var rows = new ArrayList<Piece.Entry>(given.size());
-    long room = 2 * Bytes.totalLength(given) + MOST_GROWTH_BYTES;
+    long room = 2L * Bytes.totalLength(given) + MOST_GROWTH_BYTES;
     try {
       for (Bytes row : given) {
         Bytes completed = rules.complete(row);
