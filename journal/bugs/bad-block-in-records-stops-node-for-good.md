@@ -6,7 +6,7 @@ Found by independent model-run testing of 03e44ccd.
 
 **Cause.** Damage was handled only while the store opened. Most records are read just after that.
 
-**Fix.** Damage in that first load sets the store aside too. When the same load fails in a running replica, it stops answering and fetches a snapshot. Three
+**Fix.** Damage in that first load sets the store aside too. When the same load fails in a running replica, it stops answering and is repaired as for [a read error](read-error-while-applying-kills-the-node.md). Three
 more reads ended the process, and no longer do: that of the store's durable index, an unreadable log segment at start, and a damaged `catalog.state`, which is
 set aside.
 

@@ -10,7 +10,7 @@ Recovery could not know where a damaged log had ended.
 
 **Fix.** Work that meets damage only reports it. The replica hands over if a sound peer can lead, and gives its state up when a snapshot is on offer, as it
 already did after an inspection. Reads of that block can fail for some 200 ms more, until the lead has moved. A clean stop saves where the log ends, and a lone
-replica starts if its store reaches that. After a crash it still refuses. A compaction that meets the block still stops a lone replica's writes.
+replica starts if its store reaches that. After a crash it still refuses. A compaction that meets the block still interrupts a lone replica's writes.
 
 **Test.** `DamagedFilesTest.aLoneReplicaFailsTheBranchWithTheCauseAndWorksOn`, `DamagedStateSimulationTest.damageThatWorkMeetsCostsNoStateUntilAPeerOffersOne`
 and `RaftGroupTest.loneReplicaStartsOnADamagedLogOnlyIfItsStateHasEveryEntry`.

@@ -4,7 +4,7 @@ Promise: 5,000 users and 4,096 connections are within the limits; overload gives
 Trigger: 5,000 users exist, and 1,000 clients log in at once, as pools do after a gateway's restart. They run no statement.
 Right: no node dies. The control has 10 users.
 
-Status: open
+Status: fixed
 """
 
 import collections

@@ -6,7 +6,7 @@ CREATE TABLE IF NOT EXISTS a few times. Production's disks are untouched.
 Right: production has one table `payments`, and each statement returns. The catalog may refuse to start, or refuse DDL.
 The control puts back a copy of the catalog's present folder.
 
-Status: open
+Status: fixed
 """
 
 import shutil

@@ -6,7 +6,7 @@ then below the shards', and they answer "done" to every list of users that they 
 Right: the old passwords no longer open production; or the catalog, or those commands, refuse to run.
 The control puts back a copy of the catalog's present folder.
 
-Status: open
+Status: fixed
 """
 
 import shutil

@@ -6,7 +6,7 @@ Trigger: a merge is postponed under 0.1.0 (RELEASED names that checkout). After 
 runs on production, and then `merge swap`.
 Right: the merge swaps. The control leaves the CREATE TABLE out.
 
-Status: open
+Status: fixed
 """
 
 import os

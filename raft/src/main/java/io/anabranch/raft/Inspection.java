@@ -17,11 +17,16 @@ import org.slf4j.LoggerFactory;
 final class Inspection {
   private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
 
+  private static final int FIRST_REST_TICKS = 10 * Ticks.SECOND;
+  private static final int LONGEST_REST_TICKS = 3600 * Ticks.SECOND;
+
   private final Replica replica;
   private final StateMachine<?> machine;
   private CompletableFuture<?> checkpointing = CompletableFuture.completedFuture(null);
   private boolean running;
   private int installs;
+  private int restTicks = FIRST_REST_TICKS;
+  private int ticksUntilNext = FIRST_REST_TICKS;
   private @Nullable String damage;
 
   Inspection(Replica replica, StateMachine<?> machine) {
@@ -30,7 +35,24 @@ final class Inspection {
   }
 
   void start() {
-    if (running || damage != null || replica.applier.needsSnapshot()) {
+    if (damage == null) {
+      inspect();
+    }
+  }
+
+  /** A read error may pass, so damage that no peer repairs is looked at again, ever less often. */
+  void tick() {
+    if (damage == null) {
+      ticksUntilNext = restTicks;
+    } else if (!running && --ticksUntilNext <= 0) {
+      restTicks = Math.min(2 * restTicks, LONGEST_REST_TICKS);
+      ticksUntilNext = restTicks;
+      inspect();
+    }
+  }
+
+  private void inspect() {
+    if (running || replica.applier.needsSnapshot()) {
       return;
     }
     running = true;
@@ -64,7 +86,11 @@ final class Inspection {
   private void conclude(@Nullable Throwable failure) {
     int group = replica.config.group();
     switch (failure) {
-      case null -> LOG.info("Group {} found this replica's files sound", group);
+      case null -> {
+        LOG.info("Group {} found this replica's files sound", group);
+        damage = null;
+        restTicks = FIRST_REST_TICKS;
+      }
       case DamagedStateException fault -> found(String.valueOf(fault.getMessage()));
       default -> LOG.warn("Group {} could not inspect this replica's files", group, failure);
     }
@@ -87,6 +113,7 @@ final class Inspection {
 
   void installed() {
     installs++;
+    restTicks = FIRST_REST_TICKS;
     damage = null;
   }
 

@@ -377,6 +377,9 @@ final class Replica {
     }
     admission.tick();
     snapshots.tick();
+    if (!rewind.running()) {
+      inspection.tick();
+    }
     if (!fetcher.running()) {
       rewind.tick();
     }

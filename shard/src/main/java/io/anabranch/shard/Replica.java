@@ -76,6 +76,7 @@ final class Replica implements ShardHost, LocalShard {
   private @Nullable ShardRole role;
   private @Nullable Applier applier;
   private boolean holdsDamaged;
+  private boolean loaded;
 
   Replica(
       ShardConfig config,
@@ -147,7 +148,8 @@ final class Replica implements ShardHost, LocalShard {
         throw e;
       }
       store.abandon();
-      replaceStore(folders.replaceDamaged(e));
+      adopt(folders.replaceDamaged(e));
+      load();
       holdsDamaged = true;
     }
   }
@@ -157,27 +159,35 @@ final class Replica implements ShardHost, LocalShard {
     try {
       load();
     } catch (StoreException e) {
-      if (!StoreException.isDamage(e)) {
-        throw e;
-      }
-      // Memory now holds only some of the records, so it must answer nobody.
+      // Memory holds only some of the records, so it must answer nobody until it is loaded again.
       stopLeading();
-      raft().refetch("its records are damaged: " + e.getMessage());
+      report(e);
     }
+  }
+
+  /** Returns whether memory holds all of the store's records. */
+  boolean loaded() {
+    return loaded;
   }
 
   private void watchStore() {
     if (store.takeSuspicion()) {
       inspect();
     }
+    if (disks.isAboveFloor() && (!loaded || storeIsWedged())) {
+      raft().rewind("its store stopped when the disk failed");
+    }
+  }
+
+  /** Going back helps if a read error has passed, and a peer's snapshot helps if it has not. */
+  private boolean storeIsWedged() {
     try {
-      if (disks.isAboveFloor() && store.wedged()) {
-        raft().rewind("its store stopped when the disk failed");
-      }
+      return store.wedged();
     } catch (StoreException e) {
       if (damage() == null) {
         report(e);
       }
+      return true;
     }
   }
 
@@ -202,6 +212,7 @@ final class Replica implements ShardHost, LocalShard {
   }
 
   private void load() {
+    loaded = false;
     versions.clear();
     store.onProgress(() -> {
       versions().storeChanged();
@@ -211,20 +222,29 @@ final class Replica implements ShardHost, LocalShard {
     role().load();
     pauseBuilds();
     unfinished.changed();
+    loaded = true;
   }
 
   /** Returns the store that was replaced. */
   Store replaceStore(Store installed) {
     Store old = store;
+    adopt(installed);
+    reload();
+    return old;
+  }
+
+  private void adopt(Store installed) {
     store = installed;
     digests.clear();
     buildMarks = new BuildMarks(installed);
     catchUp.forgetSnapshot();
-    load();
-    return old;
   }
 
   void startLeading(long term) {
+    if (!loaded) {
+      // The rewind that is due ends this term.
+      return;
+    }
     leader = new Leader(term, this, scans, cursors);
     leaderQueries.startLeading(term);
     role().startLeading();

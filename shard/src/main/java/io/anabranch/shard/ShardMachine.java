@@ -87,11 +87,16 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public @Nullable CompletableFuture<?> workAhead(Command next) {
-    return earlyPieces.mayTake(next) ? earlyPieces.write(next.index(), peek(next.data())) : null;
+    return replica.loaded() && earlyPieces.mayTake(next)
+        ? earlyPieces.write(next.index(), peek(next.data()))
+        : null;
   }
 
   @Override
   public List<Long> apply(List<Command> commands) {
+    if (!replica.loaded()) {
+      return List.of();
+    }
     var results = new ArrayList<Long>(commands.size());
     try {
       applyWhileAble(commands, results);

@@ -42,6 +42,22 @@ final class StoreFolders {
    * is set aside. If none is left the store is empty, and the leader will send another.
    */
   Store open() {
+    boolean heldDamaged = holdsDamaged();
+    Store store = openNewest();
+    if (!heldDamaged || store.appliedIndex() > 0 || Files.exists(aside.resolve(DISCARDED))) {
+      return store;
+    }
+    // Nothing has replaced it, and the read error that had it set aside may have passed.
+    store.abandon();
+    try {
+      DurableFiles.move(aside, folder(newest() + 1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return openNewest();
+  }
+
+  private Store openNewest() {
     try {
       DurableFiles.createFolder(parent);
       Path folder = folder(newest());
@@ -78,7 +94,7 @@ final class StoreFolders {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return open();
+    return openNewest();
   }
 
   /** Keeps a restart from using the present store. */

@@ -65,4 +65,16 @@ class StoreFoldersTest {
     }
     assertThat(folders.holdsDamaged()).isTrue();
   }
+
+  @Test
+  void aStoreThatWasSetAsideAndNeverReplacedIsTriedAgainAtTheNextStart() throws IOException {
+    DurableFiles.delete(snapshot);
+    folders
+        .replaceDamaged(new StoreException(StoreException.Kind.DAMAGED, "a passing error", null))
+        .close();
+    try (Store store = folders.open()) {
+      assertThat(store.appliedIndex()).isEqualTo(APPLIED);
+    }
+    assertThat(folders.holdsDamaged()).isFalse();
+  }
 }

@@ -110,6 +110,19 @@ class DamagedStateSimulationTest {
         "cleared state");
   }
 
+  @Test
+  void aReadErrorThatHasPassedIsForgotten() {
+    for (int size : List.of(1, 3)) {
+      Group.run(
+          size,
+          group -> {
+            group.members.forEach(member -> member.machine.group().damaged("a failed read"));
+            group.director.sleep(Duration.ofSeconds(1));
+            group.converges();
+          });
+    }
+  }
+
   private static void damage(Group group, Member member) {
     member.damage = group.world.pick(List.of(Damage.BAD_BLOCK, Damage.NO_CHECKPOINT));
   }
