@@ -14,3 +14,6 @@ lead, and it then keeps its store. The ballot has two more optional fields, and 
 for the operator.
 
 **Test.** `TwoHistoriesSimulationTest.aCleanStopDoesNotVouchForALogThatHasSinceLostEntries`. The script passes, also with `truncated`.
+
+**What failed.** That test first passed with the fix taken out. The lagging replica answered the probe too, which raised the gate's floor again. Its answer
+is now dropped, as its pause does in the script.

@@ -28,12 +28,14 @@ class TwoHistoriesSimulationTest {
           stopped.whileDown =
               () -> {
                 stopped.disk.loseFiles(".segment");
-                // The leader honours the token, and is then heard no more.
-                group.network.makeLate((from, to, message) ->
-                    Canvass.of(message) != Canvass.OTHER
-                            && (from.equals(leader.id) || to.equals(leader.id))
-                        ? NEVER
-                        : Duration.ZERO);
+                // Only the leader answers its probe, and the leader takes no part in what follows.
+                group.network.makeLate((from, to, message) -> {
+                  boolean lost =
+                      Canvass.of(message) == Canvass.OTHER
+                          ? from.equals(lagging.id)
+                          : from.equals(leader.id) || to.equals(leader.id);
+                  return lost ? NEVER : Duration.ZERO;
+                });
               };
           stopped.stopCleanly();
           group.director.sleep(Duration.ofSeconds(8));
