@@ -6,7 +6,9 @@ Right: CREATE TABLE works. With `control` the link to the leader of production's
 
 It needs root, `unshare` and `nft`: it runs in a network namespace of its own, and sets its rules only there.
 
-Status: open
+Needs root, for a namespace of its own.
+
+Status: fixed
 """
 
 import os

@@ -5,7 +5,7 @@ Trigger: the disk of a production follower has hung for 30 s (its syncs never re
 Then the operator restarts the other follower with `anabranch restart`.
 Right: `status` shows the hung node as not up, and so `restart` waits and touches nothing. With `control` no disk hangs.
 
-Status: open
+Status: fixed
 """
 
 import os

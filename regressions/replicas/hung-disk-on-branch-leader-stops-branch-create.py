@@ -3,7 +3,7 @@
 Trigger: the disk of a branch shard's leader hangs (its syncs never return). The other two replicas are sound.
 Right: the lead moves, and the first `branch create` returns. With `control` the hung disk is a follower's.
 
-Status: open
+Status: fixed
 """
 
 import os

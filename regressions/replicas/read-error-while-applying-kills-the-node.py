@@ -4,7 +4,7 @@ Trigger: for 1 s, up to twenty times, reads of a branch node's table files fail 
 Meanwhile production is written, and a branch with a unique index is being fed. Needs gcc.
 Right: the feed may wait, but the node lives, and goes on once the disk does. With `control` no read fails.
 
-Status: open
+Status: fixed
 """
 
 import glob

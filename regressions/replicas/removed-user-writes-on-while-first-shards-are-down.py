@@ -5,7 +5,7 @@ a check every 3 seconds. The limit is for shards that are down.
 Trigger: of four shards, 0, 1 and 2 are down when the user is removed.
 Right: the session is ended, and writes nothing to shard 3. The control leaves shard 2 up.
 
-Status: open
+Status: fixed
 """
 
 import sys

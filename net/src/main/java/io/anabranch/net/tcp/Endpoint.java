@@ -17,7 +17,7 @@ import javax.net.ssl.SSLEngine;
  * @param slowWork runs name look-ups and handshake cryptography, which would stall other
  *     connections
  * @param fellows the other nodes that hold replicas in this one's cluster, if it holds any
- * @param replaced set once the catalog has refused this node for a later one
+ * @param replaced set once another node has refused this node for a later one
  * @param onCaller hears of each node that opens a connection to this one
  */
 record Endpoint(

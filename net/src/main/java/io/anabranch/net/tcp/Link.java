@@ -262,6 +262,11 @@ final class Link {
     }
   }
 
+  private static boolean isOfBranches(Identity node) {
+    return node.peer().kind() == NodeKind.BRANCH_SHARD
+        || node.peer().kind() == NodeKind.BRANCH_GATEWAY;
+  }
+
   private static long weight(Envelope envelope) {
     return BYTES_PER_ITEM + (long) envelope.body().length();
   }
@@ -324,7 +329,9 @@ final class Link {
     }
 
     private void refused(ChannelHandlerContext context, Identity by, String reason) {
-      if (by.peer().kind() == NodeKind.CATALOG && reason.equals(Inbound.REPLACED)) {
+      // Nothing that a branch node says may take a node of production out of service.
+      boolean believed = !isOfBranches(by) || isOfBranches(endpoint.credentials().identity());
+      if (believed && reason.equals(Inbound.REPLACED)) {
         endpoint.replaced().set(true);
       }
       close(context, "refused: " + reason);

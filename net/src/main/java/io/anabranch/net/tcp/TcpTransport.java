@@ -89,7 +89,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns whether the catalog has refused this node, because another machine has its place. */
+  /** Returns whether this node has been refused, because another machine has its place. */
   public boolean isReplaced() {
     return endpoint.replaced().get();
   }

@@ -443,14 +443,15 @@ class TcpTransportTest {
     assertThatThrownBy(() -> call(returned)).isInstanceOf(CallException.class);
   }
 
-  @Test
-  void aNodeKnowsOnceTheCatalogHasRefusedItAsReplaced() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeKnowsOnceItIsRefusedAsReplacedUnlessByABranchNode(boolean byBranch) throws IOException {
     addresses.put(CLIENT, new AddressBook.Entry("127.0.0.1", 1, 2));
-    start(SERVER, NodeKind.CATALOG, 1);
+    start(SERVER, byBranch ? NodeKind.BRANCH_SHARD : NodeKind.PRODUCTION_SHARD, 1);
     var old = client();
     assertThat(old.isReplaced()).isFalse();
     assertThatThrownBy(() -> call(old)).isInstanceOf(CallException.class);
-    assertThat(old.isReplaced()).isTrue();
+    assertThat(old.isReplaced()).isEqualTo(!byBranch);
   }
 
   @Test
