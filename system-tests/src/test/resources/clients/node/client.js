@@ -45,6 +45,12 @@ async function usePostgresJs() {
     pages.push(rows.map((row) => row.id));
   }
   assert.deepEqual(pages, [[2, 3], [4]]);
+  await sql`CREATE TABLE shrinking (id int PRIMARY KEY, unused text)`;
+  const everything = () => sql`SELECT * FROM shrinking WHERE id > ${0}`;
+  assert.equal((await everything()).length, 0);
+  await sql`ALTER TABLE shrinking DROP unused`;
+  await sql`INSERT INTO shrinking VALUES (1)`;
+  assert.deepEqual([...(await everything())], [{ id: 1 }]);
   await sql.end();
 }
 

@@ -83,3 +83,16 @@ SELECT CASE WHEN id > 0 THEN (SELECT 100 / count(*) FROM loans WHERE id < 0) END
 UPDATE corners SET name = (SELECT country FROM loans);
 DELETE FROM corners WHERE id = (SELECT id FROM loans);
 SELECT name FROM corners WHERE id = (SELECT min(id) FROM loans);
+
+-- A condition that is NULL guards those after it.
+INSERT INTO corners (id, name) VALUES (2, 'no number');
+SELECT id FROM corners WHERE f < 0 AND name::int > 8;
+DELETE FROM corners WHERE f < 0 AND name::int > 8;
+
+-- Two counters whose names would coincide.
+CREATE TABLE bill (line_id serial PRIMARY KEY);
+CREATE TABLE bill_line (id serial PRIMARY KEY);
+SELECT pg_get_serial_sequence('bill', 'line_id'), pg_get_serial_sequence('bill_line', 'id');
+SELECT setval(pg_get_serial_sequence('bill_line', 'id'), 500);
+INSERT INTO bill DEFAULT VALUES RETURNING line_id;
+INSERT INTO bill_line DEFAULT VALUES RETURNING id;

@@ -13,10 +13,14 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.print.SqlPrinter;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -27,7 +31,15 @@ import org.jspecify.annotations.Nullable;
 /** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
 final class Catalog {
   /** A table or, if one is given, an index of it or the sequence of a column's counter. */
-  record Rel(Table table, @Nullable Key key, @Nullable Column counted) {
+  record Rel(Table table, @Nullable Key key, @Nullable Column counted, String name) {
+    static Rel of(Table table) {
+      return new Rel(table, null, null, table.name());
+    }
+
+    static Rel of(Key key) {
+      return new Rel(key.table(), key, null, key.index().name());
+    }
+
     boolean isTable() {
       return key == null && counted == null;
     }
@@ -36,12 +48,6 @@ final class Catalog {
       return key != null
           ? key.oid()
           : counted != null ? Oids.of(counted.id()) : Oids.of(table.id());
-    }
-
-    String name() {
-      return key != null
-          ? key.index().name()
-          : counted != null ? sequenceName(table, counted) : table.name();
     }
 
     /** Returns its name as a regclass prints. */
@@ -82,7 +88,7 @@ final class Catalog {
   }
 
   /** A column of a table, or a part of an index. */
-  record Attribute(Rel relation, int number, Column column) {
+  record Attribute(Rel relation, int number, Column column, @Nullable String sequenceName) {
     /** Returns the default or the generating expression, as pg_attrdef holds both. */
     @Nullable String definition() {
       if (isSerial()) {
@@ -93,7 +99,7 @@ final class Catalog {
     }
 
     Rel sequence() {
-      return new Rel(relation.table(), null, column);
+      return new Rel(relation.table(), null, column, Objects.requireNonNull(sequenceName));
     }
 
     Column.Identity counter() {
@@ -127,12 +133,14 @@ final class Catalog {
 
   final Session session;
   private final Supplier<Schema> schema;
+  private final Supplier<Map<ColumnId, String>> sequenceNames =
+      Suppliers.memoize(this::nameSequences);
   private final Supplier<Map<Long, Rel>> relations =
       Suppliers.memoize(() ->
           byOid(
               Streams.concat(
-                  tables().stream().map(table -> new Rel(table, null, null)),
-                  keys().stream().map(key -> new Rel(key.table(), key, null)),
+                  tables().stream().map(Rel::of),
+                  keys().stream().map(Rel::of),
                   counters().stream().map(Attribute::sequence)),
               Rel::oid));
   private final Supplier<Map<Long, Constraint>> constraints =
@@ -147,9 +155,34 @@ final class Catalog {
     return execution.once(Catalog.class, Catalog.class, () -> new Catalog(execution.session()));
   }
 
-  /** Returns the name that PostgreSQL would give a column's counter. */
-  static String sequenceName(Table table, Column column) {
-    return DefaultNames.sequence(table.name(), column.name());
+  /** Returns the name of a column's counter, if it has one. */
+  @Nullable String sequenceName(Column column) {
+    return sequenceNames.get().get(column.id());
+  }
+
+  /**
+   * As in PostgreSQL, the older of two counters keeps the plain name, and the other gets a number.
+   */
+  private Map<ColumnId, String> nameSequences() {
+    Set<String> taken =
+        Stream.concat(tables().stream().map(Rel::of), keys().stream().map(Rel::of))
+            .map(Rel::printedName)
+            .collect(Collectors.toCollection(HashSet::new));
+    Map<ColumnId, String> names = new HashMap<>();
+    tables().stream()
+        .flatMap(table ->
+            table.columns().stream()
+                .filter(column -> column.identity() != null)
+                .map(column -> Map.entry(table, column)))
+        .sorted(Comparator.comparingLong(counted -> counted.getValue().id().value()))
+        .forEachOrdered(counted ->
+            names.put(
+                counted.getValue().id(),
+                DefaultNames.sequence(
+                    counted.getKey().name(),
+                    counted.getValue().name(),
+                    name -> !taken.add(SqlPrinter.nameBeside(counted.getKey(), name)))));
+    return names;
   }
 
   Schema schema() {
@@ -210,7 +243,10 @@ final class Catalog {
                 .filter(column -> column.identity() != null)
                 .map(column ->
                     new Attribute(
-                        new Rel(table, null, null), table.position(column.id()) + 1, column)))
+                        Rel.of(table),
+                        table.position(column.id()) + 1,
+                        column,
+                        sequenceName(column))))
         .toList();
   }
 
@@ -235,7 +271,8 @@ final class Catalog {
                               null))
                       .toList();
           return IntStream.range(0, columns.size())
-              .mapToObj(i -> new Attribute(relation, i + 1, columns.get(i)));
+              .mapToObj(i ->
+                  new Attribute(relation, i + 1, columns.get(i), sequenceName(columns.get(i))));
         })
         .toList();
   }

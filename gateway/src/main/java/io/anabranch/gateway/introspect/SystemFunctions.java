@@ -190,10 +190,8 @@ public final class SystemFunctions {
         2,
         call -> {
           Table table = relation(call).orElseThrow(() -> missingRelation(call)).table();
-          Column column = table.column(call.text(1));
-          return column.identity() == null
-              ? null
-              : SqlPrinter.qualified(table, Catalog.sequenceName(table, column));
+          String name = call.catalog().sequenceName(table.column(call.text(1)));
+          return name == null ? null : SqlPrinter.qualified(table, name);
         });
     define(
         "setval",

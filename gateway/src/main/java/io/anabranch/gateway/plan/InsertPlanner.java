@@ -26,6 +26,7 @@ import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT. The gateway computes each row, and the shard that owns it does the rest. */
@@ -158,15 +159,19 @@ final class InsertPlanner {
     for (List<Term> terms : rows) {
       checkWidth(terms.size());
       List<Formula> row = new ArrayList<>(fallback);
-      for (int i = 0; i < terms.size(); i++) {
-        Column column = targets.get(i);
-        if (!(terms.get(i) instanceof Term.Default)) {
-          Expr value = binder.assign(terms.get(i), column);
-          if (takesValue(column)) {
-            row.set(table.position(column.id()), new Formula(value));
-          }
+      List<Integer> given =
+          IntStream.range(0, terms.size())
+              .filter(i -> !(terms.get(i) instanceof Term.Default))
+              .boxed()
+              .toList();
+      List<Column> columns = given.stream().map(targets::get).toList();
+      List<Expr> values = binder.assignAll(given.stream().map(terms::get).toList(), columns);
+      for (int i = 0; i < columns.size(); i++) {
+        if (takesValue(columns.get(i))) {
+          row.set(table.position(columns.get(i).id()), new Formula(values.get(i)));
         }
       }
+
       formulas.add(row);
     }
     return execution ->

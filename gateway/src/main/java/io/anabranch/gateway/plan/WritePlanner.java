@@ -15,12 +15,12 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
-import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -125,6 +125,19 @@ final class WritePlanner {
   static List<Operation.Assignment> assignments(
       Table table, List<Write.Assignment> written, Names names) {
     Set<String> assigned = new HashSet<>();
+    List<Write.Assignment> given =
+        written.stream()
+            .filter(assignment -> !(assignment.value() instanceof Term.Default))
+            .toList();
+    Iterator<Expr> values =
+        names
+            .binder()
+            .assignAll(
+                given.stream().map(Write.Assignment::value).toList(),
+                given.stream()
+                    .map(assignment -> settable(table.column(assignment.column())))
+                    .toList())
+            .iterator();
     List<Operation.Assignment> assignments = new ArrayList<>();
     for (Write.Assignment assignment : written) {
       Column column = table.column(assignment.column());
@@ -132,7 +145,7 @@ final class WritePlanner {
         throw new SqlException(
             SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
-      Expr value = assignedValue(column, assignment.value(), names.binder());
+      Expr value = assignment.value() instanceof Term.Default ? defaultOf(column) : values.next();
       names.planning.slots.requireNoEffect(value);
       assignments.add(new Operation.Assignment(column.id(), value));
     }
@@ -152,20 +165,20 @@ final class WritePlanner {
         || (column.identity() != null && column.identity().kind() == Column.Identity.Kind.ALWAYS);
   }
 
-  private static Expr assignedValue(Column column, Term value, Binder binder) {
-    if (value instanceof Term.Default) {
-      if (column.identity() != null) {
-        throw SqlException.unsupported(
-            "setting a serial or identity column to DEFAULT in an update");
-      }
-      return Defaults.of(column, new Slots(0));
+  private static Expr defaultOf(Column column) {
+    if (column.identity() != null) {
+      throw SqlException.unsupported("setting a serial or identity column to DEFAULT in an update");
     }
+    return Defaults.of(column, new Slots(0));
+  }
+
+  private static Column settable(Column column) {
     if (isAlwaysGenerated(column)) {
       throw new SqlException(
           SqlState.GENERATED_ALWAYS,
           "column \"" + column.name() + "\" can only be updated to DEFAULT");
     }
-    return binder.assign(value, column);
+    return column;
   }
 
   private static Access access(Names names, Table table, @Nullable Term where) {

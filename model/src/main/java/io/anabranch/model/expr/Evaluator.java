@@ -21,6 +21,26 @@ public final class Evaluator {
     return new Evaluator(layout, new NodeCompiler(layout).compile(expr));
   }
 
+  /**
+   * Compiles a WHERE, to be {@link #test}ed. A condition that is NULL rules the row out, so those
+   * after it, which it may guard, are not tried.
+   */
+  public static Evaluator filter(Expr condition, Layout layout) {
+    var compiler = new NodeCompiler(layout);
+    Node[] conditions =
+        Exprs.conjuncts(condition).stream().map(compiler::compile).toArray(Node[]::new);
+    return new Evaluator(
+        layout,
+        frame -> {
+          for (Node each : conditions) {
+            if (!Boolean.TRUE.equals(each.value(frame))) {
+              return false;
+            }
+          }
+          return true;
+        });
+  }
+
   /** Evaluates, once, an expression that reads no column. */
   public static @Nullable Object constant(
       Expr expr, List<? extends @Nullable Object> parameters, Environment environment) {

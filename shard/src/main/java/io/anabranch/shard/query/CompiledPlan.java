@@ -110,8 +110,7 @@ public final class CompiledPlan {
     this.layout = rules.layout();
     this.codec = rules.codec();
     this.source = parts.source();
-    this.condition =
-        parts.condition() == null ? null : Evaluator.compile(parts.condition(), layout);
+    this.condition = parts.condition() == null ? null : Evaluator.filter(parts.condition(), layout);
     this.volatileCondition =
         parts.condition() != null && Exprs.volatility(parts.condition()) == Volatility.VOLATILE;
     this.output = compile(parts.output(), layout);

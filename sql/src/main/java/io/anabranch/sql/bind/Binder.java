@@ -1,5 +1,6 @@
 package io.anabranch.sql.bind;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Aggregate;
@@ -95,6 +96,17 @@ public final class Binder {
   /** Binds a value to be stored in a column, and converts it to the column's type. */
   public Expr assign(Term term, Column column) {
     return parameters.learn(assign(bindOpen(term), column));
+  }
+
+  /**
+   * Binds the values of one row. All are read before any is converted, so a parameter that two
+   * columns would give different types is refused, and not cut to the first one's.
+   */
+  public List<Expr> assignAll(List<Term> terms, List<Column> columns) {
+    List<Expr> values = terms.stream().map(this::bindOpen).toList();
+    return Streams.zip(values.stream(), columns.stream(), Binder::assign)
+        .map(parameters::learn)
+        .toList();
   }
 
   /** Converts a value to a column's type, as storing it does. */

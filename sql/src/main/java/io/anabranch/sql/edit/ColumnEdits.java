@@ -74,7 +74,7 @@ final class ColumnEdits {
   }
 
   private void requireUsualSequence(Column column, Ddl.SequenceOptions options) {
-    String usual = DefaultNames.sequence(table.name, column.name());
+    String usual = DefaultNames.sequence(table.name, column.name(), _ -> false);
     if (options.name() != null && !options.name().name().equals(usual)) {
       throw SqlException.unsupported("a SEQUENCE NAME other than " + usual);
     }

@@ -15,9 +15,9 @@ import java.util.stream.Stream;
 public final class DefaultNames {
   private DefaultNames() {}
 
-  /** Returns the name of a serial or identity column's sequence. */
-  public static String sequence(String table, String column) {
-    return fit(table, column, "seq");
+  /** Returns the first free name for a serial or identity column's sequence. */
+  public static String sequence(String table, String column, Predicate<String> taken) {
+    return choose(table, List.of(column), "seq", taken);
   }
 
   static String choose(String table, List<String> columns, String label, Predicate<String> taken) {

@@ -45,7 +45,8 @@ final class SequenceEdits {
             table.columns.stream()
                 .filter(column -> column.identity() != null)
                 .filter(column ->
-                    DefaultNames.sequence(table.name, column.name()).equals(sequence.name())))
+                    DefaultNames.sequence(table.name, column.name(), _ -> false)
+                        .equals(sequence.name())))
         .findFirst();
   }
 
