@@ -9,3 +9,5 @@
 **Fix.** The error carries that routine (`OutdatedStatement`). The sibling was `22003` for a value that no longer fits its described type, for which JDBC never prepares again whatever the routine. That error is promised, so it stays for the first such value, and the statement's next one gives the error that drivers know. That execution computes all its rows before it sends one, since a driver runs it again.
 
 **Test.** `PreparedAcrossMergesTest.jdbcGoesOnThroughEachKindOfEditAndItsRevert` and `jdbcRecoversFromAValueThatNoLongerFits`.
+
+**What failed first.** With the routine alone, JDBC recovered and postgres.js did not, which only a test with that driver showed (`ClientToolsTest.nodePostgresWorks`). It prepares again only if the error comes before BindComplete, where PostgreSQL raises it. A gateway learns of a new schema only when a shard refuses the statement, so it takes back the BindComplete, which is still in its buffer.

@@ -15,6 +15,7 @@ import io.anabranch.gateway.wire.LocatedException;
 import io.anabranch.gateway.wire.Message;
 import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.type.Type;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
@@ -57,6 +58,13 @@ final class Conversation implements AutoCloseable {
    * at no cost.
    */
   private @Nullable String toDescribe;
+
+  /**
+   * The portal of the last Bind and where its answer starts, while nothing else has been answered.
+   */
+  private @Nullable JustBound justBound;
+
+  private record JustBound(Portal portal, long position, long end) {}
 
   Conversation(Session session, StatementCache cache, MessageReader input, MessageWriter output) {
     this.session = session;
@@ -108,6 +116,7 @@ final class Conversation implements AutoCloseable {
 
   void ready() {
     inBatch = false;
+    justBound = null;
     batch.end();
     Settings settings = session.settings();
     if (!settings.equals(reported)) {
@@ -281,7 +290,9 @@ final class Conversation implements AutoCloseable {
         portal.parameters.forgetValues();
       }
     }
+    long position = output.position();
     output.empty('2');
+    justBound = new JustBound(portal, position, output.position());
   }
 
   private void describe(Message message) {
@@ -362,11 +373,27 @@ final class Conversation implements AutoCloseable {
         && portal.statement.shared.statement() instanceof Write) {
       input.awaitMore();
     }
-    runner.execute(
-        portal,
-        maxRows,
-        name.equals(waiting) ? PortalRunner.Description.ALWAYS : PortalRunner.Description.NONE,
-        input.nextIs('S'));
+    JustBound bound =
+        justBound != null
+                && justBound.portal().equals(portal)
+                && justBound.end() == output.position()
+            ? justBound
+            : null;
+    justBound = null;
+    try {
+      runner.execute(
+          portal,
+          maxRows,
+          name.equals(waiting) ? PortalRunner.Description.ALWAYS : PortalRunner.Description.NONE,
+          input.nextIs('S'));
+    } catch (SqlException e) {
+      // Only running the statement shows that the schema has changed. PostgreSQL knows at Bind, and
+      // postgres.js prepares again only for an error that comes there.
+      if (bound != null && OutdatedStatement.is(e)) {
+        output.retractTo(bound.position());
+      }
+      throw e;
+    }
   }
 
   private void closeObject(Message message) {

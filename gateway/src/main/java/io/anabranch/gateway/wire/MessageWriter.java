@@ -23,6 +23,8 @@ public final class MessageWriter {
   /** Where the last finished message ends. A message that an error interrupted is dropped. */
   private int finished;
 
+  private long sentBytes;
+
   public MessageWriter(OutputStream output) {
     this.output = output;
   }
@@ -84,6 +86,18 @@ public final class MessageWriter {
     flush();
   }
 
+  /** Returns how many bytes of whole messages have been written so far. */
+  public long position() {
+    return sentBytes + finished;
+  }
+
+  /** Takes back the messages since a position, unless some of them have been sent. */
+  public void retractTo(long position) {
+    if (position >= sentBytes) {
+      finished = (int) (position - sentBytes);
+    }
+  }
+
   public void flush() {
     send();
     if (buffer.capacity() > 2 * FLUSH_BYTES) {
@@ -135,6 +149,7 @@ public final class MessageWriter {
       throw new UncheckedIOException(e);
     } finally {
       buffer.clear();
+      sentBytes += finished;
       finished = 0;
     }
   }

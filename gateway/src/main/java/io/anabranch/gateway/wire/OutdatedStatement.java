@@ -17,8 +17,10 @@ public final class OutdatedStatement {
 
   /** Drivers know this error by the PostgreSQL routine that raises it, and then prepare again. */
   static @Nullable String routineOf(SqlException error) {
-    return error.state() == SqlState.FEATURE_NOT_SUPPORTED && error.getMessage().equals(MESSAGE)
-        ? "RevalidateCachedQuery"
-        : null;
+    return is(error) ? "RevalidateCachedQuery" : null;
+  }
+
+  public static boolean is(SqlException error) {
+    return error.state() == SqlState.FEATURE_NOT_SUPPORTED && error.getMessage().equals(MESSAGE);
   }
 }

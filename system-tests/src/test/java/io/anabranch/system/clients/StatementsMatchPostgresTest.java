@@ -80,10 +80,13 @@ class StatementsMatchPostgresTest {
   @Test
   void aParameterIsNotCutToTheFirstOfTwoColumns() throws Exception {
     cluster.execute(
-        TestCluster.PRODUCTION, "CREATE TABLE two_columns (k int PRIMARY KEY, day date, at timestamp)");
+        TestCluster.PRODUCTION,
+        "CREATE TABLE two_columns (k int PRIMARY KEY, day date, at timestamp)");
     try (var client = new RawClient(cluster.url(TestCluster.PRODUCTION))) {
       for (String sql :
-          List.of("INSERT INTO two_columns VALUES (1, $1, $1)", "UPDATE two_columns SET day = $1, at = $1")) {
+          List.of(
+              "INSERT INTO two_columns VALUES (1, $1, $1)",
+              "UPDATE two_columns SET day = $1, at = $1")) {
         assertThat(
                 client.converse(
                     Stream.of("Parse - " + sql, "Sync").map(ScriptLine::parse).toList()))
