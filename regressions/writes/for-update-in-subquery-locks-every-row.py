@@ -5,7 +5,7 @@ A second worker then asks for the jobs that are free.
 Right: as on PostgreSQL, the first has locked the one job that it got, and the second finds the other nine.
 The control puts the LIMIT inside.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, Postgres, expect, rows, run

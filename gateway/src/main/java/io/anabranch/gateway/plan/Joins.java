@@ -234,7 +234,7 @@ final class Joins {
             new ArrayList<>()));
   }
 
-  private static List<Term> conjuncts(Term condition) {
+  static List<Term> conjuncts(Term condition) {
     return condition instanceof Term.Form form && form.kind() == Term.Form.Kind.AND
         ? form.operands().stream().flatMap(operand -> conjuncts(operand).stream()).toList()
         : List.of(condition);

@@ -35,12 +35,17 @@ final class Names implements Scope {
   /** The ranges whose columns were named since this was last cleared. */
   final BitSet rangesRead = new BitSet();
 
+  /** The condition of this level, while its one subquery in FROM is being planned. */
+  @Nullable OuterCondition offered;
+
   private final @Nullable Names outer;
   private final List<Range> ranges = new ArrayList<>();
   private final Map<String, CommonQuery> common = new HashMap<>();
   private final Map<Term, Expr> boundTerms = new HashMap<>();
   private boolean correlated;
   private boolean onShards;
+  private boolean limited;
+  private boolean inExists;
   private int ownMentions;
   private int outerMentions;
 
@@ -71,6 +76,20 @@ final class Names implements Scope {
     return correlated || (outer != null && outer.mayRunAgain());
   }
 
+  /** Notes that this level may stop before it has read all the rows of the levels within it. */
+  void noteLimit() {
+    limited = true;
+  }
+
+  void noteExists() {
+    inExists = true;
+  }
+
+  /** Returns whether its reader may want only its first rows. */
+  boolean isUnderLimit() {
+    return inExists || (outer != null && (outer.limited || outer.isUnderLimit()));
+  }
+
   /** Returns how many mentions of outer columns have been bound so far. */
   int outerMentions() {
     return outerMentions;
@@ -79,6 +98,10 @@ final class Names implements Scope {
   /** Returns how many mentions of this level's columns have been bound so far. */
   int ownMentions() {
     return ownMentions;
+  }
+
+  @Nullable OuterCondition outerCondition() {
+    return outer == null ? null : outer.offered;
   }
 
   boolean isOutermost() {
@@ -105,9 +128,14 @@ final class Names implements Scope {
     return onShards;
   }
 
-  void add(Table table, String alias) {
+  /** Adds values that only the shards can compute. */
+  void addOnShards(Range range) {
     onShards = true;
-    add(
+    add(range);
+  }
+
+  void add(Table table, String alias) {
+    addOnShards(
         new Range(
             alias,
             table.columns().stream()

@@ -37,6 +37,9 @@ final class QueryPlanner {
    */
   static QueryPlan plan(Query written, Names names, List<Type> hints) {
     Query query = written.withoutParentheses();
+    if (query.limit() != null) {
+      names.noteLimit();
+    }
     List<CommonQuery> commons = query.with().stream().map(common -> define(common, names)).toList();
     QueryPlan plan =
         query.unions().isEmpty()
@@ -98,8 +101,16 @@ final class QueryPlanner {
     Function<Relation, QueryPlan> result =
         rows -> visible(outputs, distinctOn == null ? rows : distinctOn.firstOfEach(rows, asked));
     if (table != null && !grouped && !query.distinct()) {
+      OuterCondition outer = names.outerCondition();
+      Expr narrowed =
+          outer != null
+                  && query.locking() != null
+                  && query.limit() == null
+                  && query.offset() == null
+              ? outer.narrow(filter, outputs, names.planning)
+              : filter;
       return result.apply(
-          RowValues.plan(names, table, filter, outputs.values, order, paging, query.locking()));
+          RowValues.plan(names, table, narrowed, outputs.values, order, paging, query.locking()));
     }
     // Shards find distinct rows as groups, where two equal calls would be one key.
     if (table != null
@@ -174,7 +185,11 @@ final class QueryPlanner {
     Joins joins = new Joins(names);
     int readsBefore = names.planning.tableReads;
     if (query.from() != null) {
+      if (query.from() instanceof Query.FromQuery source && query.where() != null) {
+        names.offered = new OuterCondition(source, query.where());
+      }
       joins.from(query.from());
+      names.offered = null;
     }
     if (query.from() instanceof Query.Join && names.planning.tableReads > readsBefore) {
       throw Joins.refused("a user's table");

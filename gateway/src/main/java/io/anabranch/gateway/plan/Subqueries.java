@@ -65,6 +65,9 @@ final class Subqueries {
   }
 
   Expr value(Term.Subquery subquery) {
+    if (subquery.use() == Term.Subquery.Use.EXISTS) {
+      inner.noteExists();
+    }
     QueryPlan plan = plan(subquery.query(), subquery.use() != Term.Subquery.Use.EXISTS);
     if (subquery.use() == Term.Subquery.Use.ARRAY) {
       GatewayTerms.requireCatalogs(outer);

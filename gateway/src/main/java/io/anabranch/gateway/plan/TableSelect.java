@@ -46,13 +46,14 @@ final class TableSelect {
   }
 
   static Relation plan(
-      Planning planning,
+      Names names,
       Table table,
       @Nullable Expr filter,
       List<Expr> values,
       RowOrder order,
       Paging paging,
       Query.@Nullable Locking wanted) {
+    Planning planning = names.planning;
     Access access =
         AccessChooser.choose(planning, table, filter, parts(values, order), paging.limit() != null);
     TableSelect select = new TableSelect(planning, table, filter, access);
@@ -60,7 +61,9 @@ final class TableSelect {
         wanted == null ? Operation.Locking.NONE : Operation.Locking.valueOf(wanted.name());
     planning.locks |= wanted != null;
     boolean locksTooMany =
-        wanted != null && paging.limit() != null && !(access.isOneShard() && access.isOrdered());
+        wanted != null
+            && (names.isUnderLimit()
+                || (paging.limit() != null && !(access.isOneShard() && access.isOrdered())));
     if (wanted == null || locksTooMany) {
       planning.plainReads.add(access);
     }
