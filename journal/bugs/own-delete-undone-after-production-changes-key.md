@@ -30,3 +30,6 @@ A replica that replays a key-changing merge which its peer applied under 0.2.0 h
 
 One design kept a tree of hidden keys for every key that production ever had, and so never translated. It was dropped on paper: after a rebase a row would be held by columns that are no key any more, and a key converted by `id * 100` has no way back.
 The first model in `RandomKeysTest` rebased a branch with a new key over other changes to its table; that is a documented conflict, and the model was corrected.
+
+One seed then failed now and then with "TreeId is not complete", once in 20 repeats. The test's shard waited for a switch's trees in one task and swapped in a later one, and in between the feed could replace them.
+A real shard feeds no swap while a switch is armed, and its swap waits for its trees. The test's shard swaps in the task that finds them complete, and 60 repeats passed.

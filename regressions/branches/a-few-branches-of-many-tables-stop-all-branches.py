@@ -4,7 +4,7 @@ Trigger: production has 1,000 empty tables, each of 21 columns and one index. 25
 There are 8 shards on nodes of 768MB, and no fault.
 Right: each `branch create` works or is refused within 45 s, and the first branch still takes a write. The control has 20 tables.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
@@ -15,6 +16,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -74,11 +76,33 @@ final class LoneShard implements ShardHost, AutoCloseable {
   }
 
   void awaitBuilt(DatabaseId id, SwitchPlan plan) {
-    scheduler.await(
-        get(() ->
-                when(() ->
-                    role.database(id).switchPlanned() && has(role.database(id).switchTrees(plan))))
-            .orTimeout(30, TimeUnit.SECONDS));
+    whenBuilt(id, plan, () -> true);
+  }
+
+  /**
+   * Swaps unless rows do not fit, and returns those. It does so in the task that finds the trees
+   * complete, since on a real shard nothing replaces the trees of an armed switch.
+   */
+  List<Misfit> finishSwitch(DatabaseId id, SwitchPlan plan) {
+    return whenBuilt(
+        id,
+        plan,
+        () -> {
+          List<Misfit> misfits = role.database(id).switchMisfits(plan, store, 10).first();
+          if (misfits.isEmpty()) {
+            apply(batch -> role.swap(batch, id, plan, 0));
+          } else {
+            apply(batch -> role.cancelSwitch(batch, id, plan, 0));
+          }
+          return misfits;
+        });
+  }
+
+  private <T> T whenBuilt(DatabaseId id, SwitchPlan plan, Supplier<T> then) {
+    BooleanSupplier built =
+        () -> role.database(id).switchPlanned() && has(role.database(id).switchTrees(plan));
+    return scheduler.await(
+        get(() -> when(built).thenApply(_ -> then.get())).orTimeout(30, TimeUnit.SECONDS));
   }
 
   private void apply(Consumer<Batch> command) {

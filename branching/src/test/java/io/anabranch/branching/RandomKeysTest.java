@@ -3,6 +3,7 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ class RandomKeysTest {
   private Key identity = Key.ID;
   private List<Row> pausedRows;
   private Key pausedKey;
+  private SchemaChange revert;
   private boolean isBehind;
   private boolean pausedBehind;
   private ShardPair pair;
@@ -91,13 +93,14 @@ class RandomKeysTest {
   }
 
   private void step() {
-    switch (random.nextInt(16)) {
+    switch (random.nextInt(17)) {
       case 0, 1, 2, 3, 4 -> writeProduction();
       case 5, 6, 7, 8 -> writeBranch();
       case 9, 10 -> rekeyProduction();
       case 11 -> rekeyBranch();
       case 12, 13 -> rebase();
       case 14 -> pauseOrResume();
+      case 15 -> dropAndRevert();
       default -> {
         if (random.nextInt(3) == 0) {
           story.add("reset");
@@ -152,10 +155,29 @@ class RandomKeysTest {
 
   private void rekeyProduction() {
     productionKey = productionKey.other();
-    story.add("production takes " + productionKey);
-    pair.alterProduction(productionKey.ddl());
+    if (revert != null && random.nextBoolean()) {
+      story.add("production reverts to " + productionKey);
+      pair.alterProduction(revert);
+      revert = null;
+    } else {
+      story.add("production takes " + productionKey);
+      revert = pair.mergeKept(productionKey.ddl());
+    }
     isBehind = true;
     adoptSharedKey();
+  }
+
+  private void dropAndRevert() {
+    story.add("production drops the table");
+    SchemaChange back = pair.mergeKept("DROP TABLE t");
+    List<Row> kept = List.copyOf(production);
+    production.clear();
+    writeBranch();
+    story.add("production reverts the drop");
+    pair.alterProduction(back);
+    production.addAll(kept);
+    revert = null;
+    isBehind = true;
   }
 
   private void rekeyBranch() {

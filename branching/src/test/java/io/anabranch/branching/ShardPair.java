@@ -11,7 +11,11 @@ import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCodec;
@@ -332,6 +336,22 @@ final class ShardPair implements AutoCloseable {
     return history.getLast();
   }
 
+  /** Changes production as a merge that can be reverted does, and returns the revert. */
+  SchemaChange mergeKept(String sql) {
+    Schema schema = schema(PRODUCTION);
+    var context = new EditContext(numbers::incrementAndGet, Instant.EPOCH, 1);
+    KeptMerge kept =
+        KeptMerge.of(
+            SchemaEditor.apply(schema, sql, context).change(),
+            numbers::incrementAndGet,
+            Environment.DEFAULT,
+            1);
+    SchemaChange revert = kept.revert(Map.of(), false);
+    assertThat(change(PRODUCTION, SwitchPlan.revertible(schema.version(), kept.change(), revert)))
+        .isEmpty();
+    return revert;
+  }
+
   void alterProduction(SchemaChange change) {
     assertThat(change(PRODUCTION, change, null)).isEmpty();
   }
@@ -356,7 +376,8 @@ final class ShardPair implements AutoCloseable {
   }
 
   private static SchemaChange net(List<SchemaChange> changes) {
-    return SchemaChange.net(changes);
+    return SchemaChange.net(
+        Reversal.cancelPairs(changes.stream().map(StoredChanges::visible).toList()));
   }
 
   private List<Misfit> change(DatabaseId id, SchemaChange change, SwitchPlan.Anchor anchor) {
@@ -378,14 +399,10 @@ final class ShardPair implements AutoCloseable {
   private List<Misfit> change(DatabaseId id, SwitchPlan plan) {
     LoneShard shard = shardOf(id);
     shard.step(batch -> shard.role.beginSwitch(batch, id, plan, 0));
-    shard.awaitBuilt(id, plan);
-    List<Misfit> misfits =
-        shard.get(() -> shard.role.database(id).switchMisfits(plan, shard.store(), 10).first());
+    List<Misfit> misfits = shard.finishSwitch(id, plan);
     if (!misfits.isEmpty()) {
-      shard.step(batch -> shard.role.cancelSwitch(batch, id, plan, 0));
       return misfits;
     }
-    shard.step(batch -> shard.role.swap(batch, id, plan, 0));
     if (plan.anchor() == null) {
       history.add(plan.change());
     } else {

@@ -6,6 +6,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.drive.BranchRoom;
 import io.anabranch.catalog.drive.Dispatcher;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
@@ -61,6 +62,7 @@ public final class Catalog implements AutoCloseable {
   private final Scheduler scheduler;
   private final Topology topology;
   private final SchemaLimit schemaLimit;
+  private final BranchRoom branchRoom;
   private final Map<NodeId, String> machines;
   private final Shards production;
   private final Shards branches;
@@ -104,6 +106,7 @@ public final class Catalog implements AutoCloseable {
     this.scheduler = scheduler;
     topology = settings.topology();
     this.schemaLimit = new SchemaLimit(settings.schemaHeapBytes());
+    this.branchRoom = new BranchRoom(settings.branchHeapBytes());
     this.machines =
         settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
     production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
@@ -228,7 +231,8 @@ public final class Catalog implements AutoCloseable {
             production,
             branches,
             new ProgressBoard(),
-            schemaLimit);
+            schemaLimit,
+            branchRoom);
     ApiService.Leading leading = api.lead(leader);
     var staleness = new StalenessCheck(leader);
     var dispatcher = new Dispatcher(leader);

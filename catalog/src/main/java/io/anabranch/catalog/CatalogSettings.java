@@ -12,6 +12,13 @@ import java.util.List;
  * @param members every node of the cluster, in the order to show them
  * @param adminToken the secret of the built-in administrator
  * @param schemaHeapBytes the least heap that a node has for each schema that it holds
+ * @param branchHeapBytes the least heap that a branch node has for the tables of all branches on
+ *     one shard
  */
 public record CatalogSettings(
-    Path folder, Topology topology, List<Member> members, Token adminToken, long schemaHeapBytes) {}
+    Path folder,
+    Topology topology,
+    List<Member> members,
+    Token adminToken,
+    long schemaHeapBytes,
+    long branchHeapBytes) {}

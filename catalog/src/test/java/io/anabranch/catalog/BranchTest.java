@@ -12,6 +12,9 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.control.DdlRequests;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The life of a branch, and DDL on it and on production. */
@@ -52,6 +55,43 @@ class BranchTest extends CatalogFixture {
     assertThat(admin.branches().branches())
         .extracting(BranchList.Entry::name)
         .containsExactly("week");
+  }
+
+  @Test
+  void unaskedRebasesTakeTurns() {
+    for (int i = 0; i < 7; i++) {
+      catalog.createBranch(admin, "b" + i);
+    }
+    catalog.branches.building = true;
+    catalog.production.rowsPerTable = 0;
+    catalog.ddl("production", "ALTER TABLE t ALTER v TYPE text USING v || 'x'");
+    catalog.await(() -> catalog.branches.summarized.size() >= 4);
+    catalog.ddl("production", "CREATE TABLE later (id int PRIMARY KEY)");
+    assertThat(catalog.branches.summarized).hasSize(4);
+
+    catalog.branches.building = false;
+    for (int i = 0; i < 7; i++) {
+      String name = "b" + i;
+      catalog.await(() -> admin.branchStatus(name).rebased() != null);
+    }
+  }
+
+  @Test
+  void branchesGetOnlyTheHeapThatTheirNodesHave() {
+    // Five such tables take a branch 1.15 MB, so the mirror and twelve branches fit in 16 MB.
+    String columns =
+        IntStream.range(0, 1_590).mapToObj(i -> ", c" + i + " int").collect(Collectors.joining());
+    IntFunction<String> create = i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns + ")";
+    catalog.ddl("production", IntStream.range(0, 5).mapToObj(create).toArray(String[]::new));
+    IntStream.range(0, 12).forEach(i -> catalog.createBranch(admin, "b" + i));
+    assertProblem(Kind.REFUSED, "more memory", () -> admin.createBranch("more", false, null));
+    assertSqlError(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "drop a branch",
+        () -> catalog.ddl("b0", IntStream.range(5, 10).mapToObj(create).toArray(String[]::new)));
+
+    admin.await(admin.dropBranch("b4"), _ -> {});
+    catalog.createBranch(admin, "more");
   }
 
   @Test

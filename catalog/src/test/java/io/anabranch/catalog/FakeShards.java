@@ -55,6 +55,7 @@ final class FakeShards {
   final AtomicInteger armsToRefuse = new AtomicInteger();
   final AtomicInteger holdsToVoid = new AtomicInteger();
   final Set<DatabaseId> opened = ConcurrentHashMap.newKeySet();
+  final Set<DatabaseId> summarized = ConcurrentHashMap.newKeySet();
   private final Map<Long, Outcome> decisions = new HashMap<>();
   private final Scheduler scheduler;
   private final @Nullable FakeShards production;
@@ -333,6 +334,7 @@ final class FakeShards {
       serve(
           OwnWriteRequests.Summarize.class,
           summarize -> {
+            summarized.add(summarize.branch());
             report(summarize.branch());
             return new OwnWriteRequests.Summary(Map.of(), List.of());
           });

@@ -107,6 +107,7 @@ final class TestCatalog implements AutoCloseable {
             new Topology(production.replicas(), branches.replicas(), ids),
             members,
             new Token(ADMIN_TOKEN),
+            16 << 20,
             16 << 20);
     replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
   }

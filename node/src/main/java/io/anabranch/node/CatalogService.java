@@ -26,7 +26,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             node.topology(),
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
-            Memory.schemaBytes(node.cluster(), node.topology()));
+            Memory.schemaBytes(node.cluster(), node.topology()),
+            Memory.branchBytes(node.cluster(), node.topology()));
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(
         catalog,

@@ -61,6 +61,16 @@ public final class Memory {
     return least;
   }
 
+  /** Returns the heap for one shard's branches where that is least. They may take 45% of a heap. */
+  static long branchBytes(ClusterConfig cluster, Topology topology) {
+    return cluster.nodes().stream()
+        .filter(node -> node.role() == NodeRole.SHARD && node.cluster() == Cluster.BRANCH)
+        .mapToLong(node ->
+            heapBytes(node) * 45 / 100 / Math.max(1, Placement.shardsOn(node, topology).size()))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   private static long heapBytes(NodeConfig node) {
     long memory = node.memory().bytes();
     return switch (node.role()) {

@@ -9,6 +9,7 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,12 @@ public final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
   private static final Duration BUG_PAUSE = Duration.ofSeconds(2);
+
+  /**
+   * One merge can call for a rebase of every branch. Each takes a few steps of every branch shard's
+   * loop, and queries would wait behind all that were sent at once.
+   */
+  private static final int MOST_UNASKED_REBASES = 4;
 
   private final Leader leader;
   private final Term term;
@@ -57,9 +64,29 @@ public final class Dispatcher {
   }
 
   private List<Task> due(CatalogState state) {
-    return state.tasks().values().stream()
-        .filter(task -> !started.contains(task.id()) && state.hasWorker(task))
-        .toList();
+    long rebases =
+        state.tasks().values().stream()
+            .filter(task -> started.contains(task.id()) && task.command() instanceof Task.Follow)
+            .count();
+    List<Task> due = new ArrayList<>();
+    for (Task task : state.tasks().values()) {
+      if (!started.contains(task.id())
+          && state.hasWorker(task)
+          && (!canWait(state, task) || rebases++ < MOST_UNASKED_REBASES)) {
+        due.add(task);
+      }
+    }
+    return due;
+  }
+
+  /**
+   * An unasked rebase waits its turn, unless it has begun or somebody's command waits behind it.
+   */
+  private static boolean canWait(CatalogState state, Task task) {
+    return task.command() instanceof Task.Follow
+        && state.findSwitch(task).isEmpty()
+        && state.queue(task.database()).stream()
+            .allMatch(next -> next.command() instanceof Task.Follow);
   }
 
   /** Runs a task again and again from its durable state, until it has ended or the term has. */

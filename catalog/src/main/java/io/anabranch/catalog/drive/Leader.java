@@ -19,7 +19,8 @@ public record Leader(
     Shards production,
     Shards branches,
     ProgressBoard board,
-    SchemaLimit schemaLimit) {
+    SchemaLimit schemaLimit,
+    BranchRoom branchRoom) {
   public Shards shardsOf(DatabaseId database) {
     return database.equals(DatabaseId.PRODUCTION) ? production : branches;
   }

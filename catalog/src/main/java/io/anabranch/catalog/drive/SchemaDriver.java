@@ -84,6 +84,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         SchemaChange edits = now.edits().then(result.change());
         refuseNewCounters(edits);
         SchemaLimit.requireSmallFills(edits);
+        leader.branchRoom().require(term.state(), result.change());
         plan(
             SwitchPlan.edit(
                 now.version(), result.change(), new SwitchPlan.Anchor(now.baseVersion(), edits)),
@@ -123,6 +124,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
+    leader.branchRoom().require(state, diff.forBranch());
     var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
     var plan =
         SwitchPlan.rebase(branch.definition().version(), diff.forBranch(), anchor, unwritten);

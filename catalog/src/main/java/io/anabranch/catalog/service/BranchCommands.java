@@ -64,6 +64,12 @@ final class BranchCommands {
           if (state.branches().size() >= MAX_BRANCHES) {
             throw Guards.refused("there are already " + MAX_BRANCHES + " branches; drop one first");
           }
+          leader
+              .branchRoom()
+              .refusalOfBranch(state)
+              .ifPresent(reason -> {
+                throw Guards.refused(reason);
+              });
           var branch =
               new Branch(
                   new DatabaseId(draft.nextNumber()),

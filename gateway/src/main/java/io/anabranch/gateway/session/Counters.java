@@ -113,7 +113,7 @@ public final class Counters {
         block.next =
             cluster
                 .database(key.database())
-                .lease(key.column().value(), firstOrdinal(key, identity), block.size);
+                .lease(key.column().value(), firstOrdinal(asItIs(key), identity), block.size);
         block.end = block.next + block.size;
         block.leasedAtNanos = scheduler.nanos();
       }
@@ -121,6 +121,22 @@ public final class Counters {
     } finally {
       block.lock.unlock();
     }
+  }
+
+  /**
+   * The statement may be planned on a stale schema. A counter never goes back, so the start of a
+   * type that the column no longer has could leave it no value.
+   */
+  private Key asItIs(Key key) {
+    if (key.database().equals(DatabaseId.PRODUCTION)) {
+      return key;
+    }
+    return cluster.database(key.database()).refreshSchema().tables().stream()
+        .flatMap(table -> table.findColumn(key.column()).stream())
+        .filter(column -> column.type().isInteger() && column.type().size() < key.type().size())
+        .findFirst()
+        .map(column -> new Key(key.database(), key.column(), column.type()))
+        .orElse(key);
   }
 
   private static long firstOrdinal(Key key, Column.Identity identity) {

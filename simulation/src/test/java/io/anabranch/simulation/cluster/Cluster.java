@@ -135,7 +135,7 @@ final class Cluster implements AutoCloseable {
             .toList();
     Catalog catalog =
         Catalog.start(
-            new CatalogSettings(machine.folder(), topology, members, ADMIN, 64 << 20),
+            new CatalogSettings(machine.folder(), topology, members, ADMIN, 64 << 20, 64 << 20),
             transport,
             process,
             machine::openRaft);
