@@ -4,9 +4,7 @@ again. Only the later pages of a query and the feed are excepted. A cut may cost
 Trigger: one link is cut, from the production gateway to the catalog's leader. All nodes run, and all other links work.
 Right: CREATE TABLE works. With `control` the link to the leader of production's shard is cut instead, which is gone round.
 
-It needs root, `unshare` and `nft`: it runs in a network namespace of its own, and sets its rules only there.
-
-Needs root, for a namespace of its own.
+Needs root, `unshare` and `nft`: it runs in a network namespace of its own, and sets its rules only there.
 
 Status: fixed
 """

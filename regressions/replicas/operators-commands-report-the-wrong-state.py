@@ -7,7 +7,7 @@ The control leaves out each case's trigger.
 
 Needs root, for a namespace of its own.
 
-Status: open
+Status: fixed
 """
 
 import os
