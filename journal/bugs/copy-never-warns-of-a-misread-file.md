@@ -9,3 +9,5 @@
 **Fix.** `CopyIn` explains each error in a line, and sends the warnings after the load.
 
 **Test.** `CopyInputTest` shows each hint through psql. A unit test of the hints could not have seen that nobody asked for them.
+
+**What failed.** The first script still saw no warning after the fix. psycopg2 hands over the notices of a `COPY` only with the next statement, which a trigger on PostgreSQL confirmed. The script runs one before it looks, and still fails on 0.2.0 for all eight files.

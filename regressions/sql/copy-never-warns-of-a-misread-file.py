@@ -33,6 +33,8 @@ def load(connection, data, options):
     del connection.notices[:]
     try:
         connection.cursor().copy_expert(f"COPY customers FROM STDIN ({options})", io.BytesIO(data))
+        # psycopg2 hands over the notices of a COPY only with the next statement, on PostgreSQL too.
+        rows(connection, "SELECT 1")
         told = "".join(connection.notices)
     except psycopg2.Error as error:
         told = error.pgerror
