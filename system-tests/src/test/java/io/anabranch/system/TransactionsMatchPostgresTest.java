@@ -117,6 +117,7 @@ class TransactionsMatchPostgresTest {
         "1 SELECT v FROM (SELECT v FROM t ORDER BY v FOR UPDATE) s LIMIT 1; 1 WITH s AS (SELECT v FROM t ORDER BY v DESC FOR UPDATE) SELECT v FROM s LIMIT 1; 2 SELECT v FROM t ORDER BY v FOR UPDATE SKIP LOCKED",
         "1 SELECT w FROM (SELECT v + 1, k FROM t WHERE id > 1 FOR UPDATE) s (w) WHERE s.w < 45 AND k > (SELECT 0) AND random() < 2 ORDER BY w; 2 SELECT v FROM t ORDER BY v FOR UPDATE SKIP LOCKED",
         "1 SELECT EXISTS (SELECT 1 FROM t WHERE k = 1 FOR UPDATE); 2 SELECT count(*) FROM (SELECT 1 FROM t FOR UPDATE SKIP LOCKED) s",
+        "1 UPDATE t SET v = v + 1 WHERE random() < 2; 2& UPDATE t SET v = v * 2 WHERE k = 1 AND v <> 11 AND random() < 2 RETURNING v; 1 COMMIT; 2&; 2 UPDATE t SET v = v + u WHERE random() < 2",
         "1 UPDATE t SET k = k + 10; 2& UPDATE t SET v = v + 1; 1 COMMIT; 2&",
         "1 UPDATE t SET v = 0; 1 INSERT INTO t SELECT n, 9, 9, 9 FROM generate_series(1, 8) n; 2& DELETE FROM t; 1 COMMIT; 2&",
         "1 SAVEPOINT s; 1 DELETE FROM t; 2& UPDATE t SET v = v + 1; 1 ROLLBACK TO s; 2&",

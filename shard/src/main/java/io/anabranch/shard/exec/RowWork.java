@@ -161,7 +161,7 @@ final class RowWork {
     }
     table.lockRow(key);
     if (plan.operation() instanceof Operation.Update) {
-      replace(key, row, plan.assign(frame, row));
+      replace(key, row, plan.assign(frame.row(row), row));
     } else {
       if (plan.operation() instanceof Operation.Delete) {
         table.delete(key, row);
