@@ -9,6 +9,8 @@ That may be in any table, since a migration can move a column between two. Where
 
 **Cost.** A lone update by key on a branch runs as a transaction, with a request to note it before the commit. Production is not affected. A test's write beside a dropped column needs `branch reset` or `--without-rows`.
 
-**What stays.** Rows that a branch inserts into a table that it created are only counted as staying behind, even if it drops their source.
+**A sibling.** A migration that moves values to another table with `INSERT ... SELECT`, and drops their source, passed in the same way. Gateways note the tables that such a statement reads, and the request is refused if the merge destroys values of one.
 
-**Test.** `MergeRequestTest.aFillRowByRowIsRefusedOnceTheMergeDestroysItsSource`.
+**What stays.** Rows that a program reads and then inserts one by one cannot be told from a test's. They are only counted as staying behind.
+
+**Tests.** `MergeRequestTest`: `aFillRowByRowIsRefusedOnceTheMergeDestroysItsSource`, `rowsCopiedToAnotherTableAreRefusedOnceTheMergeDestroysTheirSource`.

@@ -44,7 +44,10 @@ final class OwnWriteService {
         .offload(() ->
             new Summary(
                 branch.overlay().countByTable(snapshot),
-                branch.overlay().backfills().lostByMerging(branch.anchor().edits())))
+                branch
+                    .overlay()
+                    .backfills()
+                    .lostByMerging(branch.anchor().edits(), branch.overlay().rows().schema())))
         .whenComplete((_, _) -> snapshot.close());
   }
 }

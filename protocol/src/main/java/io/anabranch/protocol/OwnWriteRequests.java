@@ -38,7 +38,14 @@ public final class OwnWriteRequests {
 
   /**
    * A {@link KeylessUpdate} of columns that the branch added or retyped, by their present names.
+   *
+   * @param copiedFrom set if whole rows were inserted, from this table, whose values the branch
+   *     destroys
    */
   public record Backfill(
-      String table, List<String> columns, @Nullable String asUsing, boolean byKey) {}
+      String table,
+      List<String> columns,
+      @Nullable String asUsing,
+      boolean byKey,
+      @Nullable String copiedFrom) {}
 }

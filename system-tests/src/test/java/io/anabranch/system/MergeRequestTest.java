@@ -106,6 +106,24 @@ class MergeRequestTest {
   }
 
   @Test
+  void rowsCopiedToAnotherTableAreRefusedOnceTheMergeDestroysTheirSource() throws Exception {
+    table("homes", "zip int");
+    for (String drop : List.of("ALTER TABLE homes DROP zip", "DROP TABLE homes")) {
+      branch("moved");
+      cluster.execute(
+          "moved",
+          "CREATE TABLE zips (id int PRIMARY KEY, zip int)",
+          "INSERT INTO zips SELECT id, zip FROM homes");
+      assertThat(api.requestMerge("moved").state()).isEqualTo(MergeStatus.State.REQUESTED);
+      cluster.execute("moved", drop, "ALTER TABLE zips RENAME TO codes");
+      assertThat(refusal("moved").message()).contains("from homes to codes", "--without-rows");
+      api.await(api.resetBranch("moved"), _ -> {});
+      assertThat(api.requestMerge("moved").state()).isEqualTo(MergeStatus.State.REQUESTED);
+      api.await(api.dropBranch("moved"), _ -> {});
+    }
+  }
+
+  @Test
   void aBackfillFollowsItsValuesThroughLaterEdits() throws Exception {
     table("sizes", "size int");
     branch("edits");

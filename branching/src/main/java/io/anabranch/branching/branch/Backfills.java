@@ -8,6 +8,8 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.OwnWriteRequests.Backfill;
@@ -31,7 +33,7 @@ public record Backfills(List<KeylessUpdate> updates) {
     for (KeylessUpdate update : more) {
       boolean created =
           edits.find(update.table()).filter(TableChange.Created.class::isInstance).isPresent();
-      if (!created && update.addsTo(all)) {
+      if ((update.isCopy() || !created) && update.addsTo(all)) {
         all.add(update);
       }
     }
@@ -42,8 +44,8 @@ public record Backfills(List<KeylessUpdate> updates) {
    * Returns those that a merge of the edits would lose. An update by key is more often a test's
    * write, so it counts only where the merge destroys values that it may have been filled from.
    */
-  public List<Backfill> lostByMerging(SchemaChange edits) {
-    List<Backfill> lost = new ArrayList<>();
+  public List<Backfill> lostByMerging(SchemaChange edits, Schema present) {
+    List<Backfill> lost = lostCopies(edits, present);
     for (KeylessUpdate update : updates) {
       if (edits.find(update.table()).orElse(null) instanceof TableChange.Altered altered) {
         Set<ColumnId> edited = editedColumns(edits, update.table());
@@ -56,9 +58,30 @@ public record Backfills(List<KeylessUpdate> updates) {
                 .map(Column::name)
                 .toList();
         if (!names.isEmpty()) {
-          lost.add(new Backfill(altered.after().name(), names, update.asUsing(), update.isByKey()));
+          lost.add(
+              new Backfill(
+                  altered.after().name(), names, update.asUsing(), update.isByKey(), null));
         }
       }
+    }
+    return lost;
+  }
+
+  /** Returns the copies whose rows a merge would leave behind, while it destroys their source. */
+  private List<Backfill> lostCopies(SchemaChange edits, Schema present) {
+    List<Backfill> lost = new ArrayList<>();
+    for (SchemaChange edit : edits.byTable().values()) {
+      Table source =
+          switch (edit.tables().getFirst()) {
+            case TableChange.Created(Table after) -> after;
+            case TableChange.Altered altered -> altered.before();
+            case TableChange.Dropped(Table before) -> before;
+          };
+      updates.stream()
+          .filter(update -> update.copies(source.id()) && KeptMerge.destroysValues(edit))
+          .flatMap(update -> present.findTable(update.table()).stream())
+          .forEach(
+              table -> lost.add(new Backfill(table.name(), List.of(), null, false, source.name())));
     }
     return lost;
   }
@@ -76,6 +99,12 @@ public record Backfills(List<KeylessUpdate> updates) {
   Backfills across(SchemaChange change, SchemaChange before, SchemaChange after) {
     List<KeylessUpdate> kept = new ArrayList<>();
     for (KeylessUpdate update : updates) {
+      if (update.isCopy()) {
+        if (change.find(update.table()).filter(TableChange.Dropped.class::isInstance).isEmpty()) {
+          kept.add(update);
+        }
+        continue;
+      }
       Set<ColumnId> wasEdited = editedColumns(before, update.table());
       Set<ColumnId> columns =
           switch (change.find(update.table()).orElse(null)) {

@@ -158,6 +158,10 @@ final class Reviewer {
   }
 
   private static String describe(Backfill backfill) {
+    if (backfill.copiedFrom() != null) {
+      return "An INSERT on the branch copied rows from %1$s to %2$s; production will not get them, and the merge destroys values of %1$s. Copy the rows on production, and drop their source in a later merge."
+          .formatted(backfill.copiedFrom(), backfill.table());
+    }
     return backfill.columns().stream()
             .map(column -> backfill.table() + "." + column)
             .collect(

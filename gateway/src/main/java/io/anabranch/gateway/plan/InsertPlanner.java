@@ -15,6 +15,7 @@ import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.client.Result;
@@ -25,8 +26,12 @@ import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT. The gateway computes each row, and the shard that owns it does the rest. */
@@ -84,9 +89,7 @@ final class InsertPlanner {
             new RowBatch.Target(table),
             step,
             Mover.of(planning.schema, table, conflicts.assignments()),
-            conflicts.assignments().isEmpty()
-                ? null
-                : KeylessUpdates.byKey(table, conflicts.assignments()));
+            possibleBackfills(conflicts));
     planning.steps.add("Insert on " + table.name());
     if (insert.rows() instanceof Write.Values) {
       return new WritePlan(
@@ -105,11 +108,24 @@ final class InsertPlanner {
             : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
+  private List<KeylessUpdate> possibleBackfills(Conflicts conflicts) {
+    List<KeylessUpdate> updates = new ArrayList<>();
+    if (!conflicts.assignments().isEmpty()) {
+      updates.add(KeylessUpdates.byKey(table, conflicts.assignments()));
+    }
+    Set<TableId> sources =
+        Stream.concat(planning.plainReads.stream(), planning.lockingReads.stream())
+            .map(access -> access.source(UnaryOperator.identity()).table())
+            .filter(source -> !source.equals(table.id()))
+            .collect(Collectors.toSet());
+    if (insert.rows() instanceof Write.Selected && !sources.isEmpty()) {
+      updates.add(KeylessUpdate.copy(table.id(), sources));
+    }
+    return updates;
+  }
+
   private record Insertion(
-      RowBatch.Target target,
-      ShardStep step,
-      @Nullable Mover mover,
-      @Nullable KeylessUpdate onConflict) {
+      RowBatch.Target target, ShardStep step, @Nullable Mover mover, List<KeylessUpdate> updates) {
     Outcome atOnce(Execution execution, RowSource rows) {
       RowBatch batch = new RowBatch(target, execution.shardCount());
       rows.drain(row -> {
@@ -139,11 +155,10 @@ final class InsertPlanner {
 
     private Outcome send(Execution execution, RowBatch batch) {
       var routed = batch.route(step.arguments(execution));
-      KeylessUpdate update = onConflict;
       Result result =
-          update == null
+          updates.isEmpty()
               ? step.run(execution, routed)
-              : KeylessUpdates.run(step, execution, routed, () -> update);
+              : KeylessUpdates.run(step, execution, routed, updates);
       RowSource returned = batch.returned(execution, result);
       if (mover != null) {
         mover.move(execution, result.moved());

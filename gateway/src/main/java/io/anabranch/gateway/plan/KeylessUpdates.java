@@ -33,24 +33,36 @@ final class KeylessUpdates {
 
   private KeylessUpdates() {}
 
-  /**
-   * Runs a step that may update rows. On a branch that is in a transaction, which tells a shard of
-   * the update before it commits.
-   */
   static Result run(
       ShardStep step,
       Execution execution,
       Map<Integer, Arguments> routed,
       Supplier<KeylessUpdate> update) {
-    if (execution.session().databaseId().equals(DatabaseId.PRODUCTION)) {
+    return isOnBranch(execution)
+        ? run(step, execution, routed, List.of(update.get()))
+        : step.run(execution, routed);
+  }
+
+  /**
+   * Runs a step that may fill rows. On a branch that is in a transaction, which tells a shard of
+   * the updates before it commits.
+   */
+  static Result run(
+      ShardStep step,
+      Execution execution,
+      Map<Integer, Arguments> routed,
+      List<KeylessUpdate> updates) {
+    if (!isOnBranch(execution) || routed.isEmpty()) {
       return step.run(execution, routed);
     }
     Transaction transaction = execution.session().work().transaction();
     Result result = step.run(execution, routed);
-    if (!routed.isEmpty()) {
-      transaction.note(Collections.min(routed.keySet()), update.get());
-    }
+    updates.forEach(update -> transaction.note(Collections.min(routed.keySet()), update));
     return result;
+  }
+
+  private static boolean isOnBranch(Execution execution) {
+    return !execution.session().databaseId().equals(DatabaseId.PRODUCTION);
   }
 
   static KeylessUpdate byKey(Table table, List<Assignment> assignments) {
@@ -71,6 +83,7 @@ final class KeylessUpdates {
             table,
             assignments.stream().map(assignment -> where(filter, assignment, table)).toList(),
             execution),
+        null,
         null);
   }
 
