@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import com.google.common.collect.Lists;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -118,7 +119,8 @@ final class Warnings {
     for (Index index : table.indexes().stream().filter(isNew).toList()) {
       earlier.stream()
           .filter(other ->
-              other.parts().equals(index.parts())
+              Lists.transform(other.parts(), Index.Part::withoutLimit)
+                      .equals(Lists.transform(index.parts(), Index.Part::withoutLimit))
                   && Objects.equals(other.predicate(), index.predicate())
                   && other.included().equals(index.included()))
           .findFirst()

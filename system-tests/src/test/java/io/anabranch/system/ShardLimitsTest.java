@@ -115,15 +115,34 @@ class ShardLimitsTest {
   }
 
   @Test
+  void anIndexEntryHasALimitAndOnABranchALongerOneIsAMisfit() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE entries (id int PRIMARY KEY, body text, other text)",
+        "CREATE INDEX ON entries (body)",
+        "INSERT INTO entries VALUES (1, repeat('x', 131000))");
+    assertTooLarge(
+        "INSERT INTO entries VALUES (2, repeat('x', 131100))",
+        "UPDATE entries SET body = repeat('x', 1310000)");
+
+    cluster.ok("branch", "create", "indexing");
+    cluster.execute("indexing", "CREATE INDEX ON entries (other)");
+    cluster.execute(PRODUCTION, "UPDATE entries SET other = repeat('x', 1310000)");
+    cluster.ok("branch", "wait", "indexing");
+    assertThat(cluster.ok("branch", "misfits", "indexing").toString()).contains("index row size");
+  }
+
+  @Test
   void theIndexEntriesOfARowHaveALimitTogether() throws SQLException {
     cluster.execute(
         PRODUCTION,
-        "CREATE TABLE indexed (id int PRIMARY KEY, body text); CREATE INDEX ON indexed (body); CREATE INDEX ON indexed (upper(body))",
-        "INSERT INTO indexed VALUES (1, repeat('x', 4190000))");
+        "CREATE TABLE indexed (id int PRIMARY KEY, body text)"
+            + "; CREATE INDEX ON indexed (body)".repeat(70),
+        "INSERT INTO indexed VALUES (1, repeat('x', 119000))");
 
     assertTooLarge(
-        "INSERT INTO indexed VALUES (2, repeat('x', 4200000))",
-        "UPDATE indexed SET body = repeat('x', 4200000)");
+        "INSERT INTO indexed VALUES (2, repeat('x', 120000))",
+        "UPDATE indexed SET body = repeat('x', 120000)");
   }
 
   private static void assertTooLarge(String... statements) {

@@ -109,11 +109,7 @@ final class InPlaceRepointing {
               new TreeDef.Entries(
                   rows,
                   null,
-                  index.parts().stream()
-                      .map(part ->
-                          new Index.Part(
-                              undone(part.value()), part.descending(), part.nullsFirst()))
-                      .toList(),
+                  index.parts().stream().map(part -> part.map(this::undone)).toList(),
                   index.predicate() == null ? null : undone(index.predicate()),
                   index.unique()));
       case null, default -> Optional.empty();

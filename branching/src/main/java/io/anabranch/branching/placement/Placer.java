@@ -92,11 +92,7 @@ public final class Placer {
 
   /** Defines an index, given how to write its expressions over a tree's rows. */
   public static TreeDef.Entries entries(TreeId rows, Index index, UnaryOperator<Expr> overRows) {
-    List<Index.Part> parts =
-        index.parts().stream()
-            .map(part ->
-                new Index.Part(overRows.apply(part.value()), part.descending(), part.nullsFirst()))
-            .toList();
+    List<Index.Part> parts = index.parts().stream().map(part -> part.map(overRows)).toList();
     Expr predicate = index.predicate() == null ? null : overRows.apply(index.predicate());
     return new TreeDef.Entries(rows, null, parts, predicate, index.unique());
   }

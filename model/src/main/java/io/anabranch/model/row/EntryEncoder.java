@@ -1,6 +1,8 @@
 package io.anabranch.model.row;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -9,6 +11,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +43,20 @@ public final class EntryEncoder {
   /** How many of a row's first fields hold all that the index reads. */
   private final int fieldsRead;
 
+  private final int mostBytes;
+
   private final Buffer scratch = new Buffer();
   private int prefixLength;
   private boolean hasNull;
 
   public EntryEncoder(Layout layout, List<Index.Part> parts, @Nullable Expr predicate) {
     codec = KeyCodec.forIndex(parts);
+    mostBytes =
+        parts.stream()
+            .map(Index.Part::mostEntryBytes)
+            .filter(Objects::nonNull)
+            .min(Integer::compare)
+            .orElse(Integer.MAX_VALUE);
     frame = new Frame(layout);
     this.predicate = predicate == null ? null : Evaluator.compile(predicate, layout);
     values =
@@ -64,7 +75,7 @@ public final class EntryEncoder {
   /**
    * Returns a row's entry, or null if the predicate leaves the row out.
    *
-   * @throws SqlException if an expression fails on the row
+   * @throws SqlException if an expression fails on the row, or the entry is too long
    */
   public @Nullable Entry encode(Bytes key, Bytes row) {
     try {
@@ -97,10 +108,22 @@ public final class EntryEncoder {
         putComputed(i, out);
         hasNull |= KeyPart.isNull(out.array(), start);
       }
+      requireRoom(out.length());
     }
     prefixLength = out.length();
+    requireRoom(prefixLength + keyLength);
     out.put(key, keyFrom, keyLength);
     return true;
+  }
+
+  private void requireRoom(int bytes) {
+    if (bytes > mostBytes) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "index row size " + bytes + " exceeds maximum " + mostBytes,
+          null,
+          "Index a hash or a prefix of the long value.");
+    }
   }
 
   private void putComputed(int index, Buffer out) {

@@ -8,6 +8,9 @@ public final class RowLimits {
   /** A row in its stored encoding, without what a merge keeps for its revert. */
   public static final int STORED_BYTES = 8 << 20;
 
+  /** One entry of a new index, with its row's key. Each index records the limit that it got. */
+  public static final int ENTRY_BYTES = 128 << 10;
+
   /** A row's key and all of its index entries together. */
   public static final int KEYS_BYTES = 8 << 20;
 

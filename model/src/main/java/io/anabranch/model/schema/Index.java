@@ -42,8 +42,26 @@ public record Index(
     return included == null ? List.of() : included;
   }
 
-  /** One column or expression of the index key. */
-  public record Part(Expr value, boolean descending, boolean nullsFirst) {}
+  /**
+   * One column or expression of the index key.
+   *
+   * @param mostEntryBytes the longest entry that an index with this part may have. It is null in an
+   *     index from a release that had no limit, whose stored entries must stay as they are
+   */
+  public record Part(
+      Expr value, boolean descending, boolean nullsFirst, @Nullable Integer mostEntryBytes) {
+    public Part(Expr value, boolean descending, boolean nullsFirst) {
+      this(value, descending, nullsFirst, null);
+    }
+
+    public Part map(UnaryOperator<Expr> change) {
+      return new Part(change.apply(value), descending, nullsFirst, mostEntryBytes);
+    }
+
+    public Part withoutLimit() {
+      return new Part(value, descending, nullsFirst);
+    }
+  }
 
   public Index withName(String newName) {
     return new Index(id, newName, parts, predicate, unique, constraint, included);
@@ -53,10 +71,7 @@ public record Index(
   public Index map(UnaryOperator<Expr> change) {
     // PostgreSQL too reports a mistake in the predicate before one in a part.
     Expr condition = predicate == null ? null : change.apply(predicate);
-    List<Part> changed =
-        parts.stream()
-            .map(part -> new Part(change.apply(part.value()), part.descending(), part.nullsFirst()))
-            .toList();
+    List<Part> changed = parts.stream().map(part -> part.map(change)).toList();
     return new Index(
         id, name, changed, condition, unique, constraint, included().stream().map(change).toList());
   }

@@ -137,8 +137,7 @@ public final class TableRules {
         RowLimits.require(bytes, RowLimits.STORED_BYTES);
       }
     }
-    if (fallible.isEmpty()
-        && (long) row.length() * keyParts * KEY_BYTES_PER_BYTE < RowLimits.KEYS_BYTES) {
+    if (fallible.isEmpty() && hasShortKeys(row)) {
       return;
     }
     long most = RowLimits.KEYS_BYTES;
@@ -153,6 +152,11 @@ public final class TableRules {
             "Index a hash or a prefix of the long value.");
       }
     }
+  }
+
+  /** Returns whether a row is too short for the entries of its plain columns to reach any limit. */
+  private boolean hasShortKeys(Bytes row) {
+    return (long) row.length() * keyParts * KEY_BYTES_PER_BYTE < RowLimits.ENTRY_BYTES;
   }
 
   /** Adds up a row's key and entries, and stops once they are past a size. */
@@ -198,8 +202,10 @@ public final class TableRules {
         throw Violations.check(this, check.name(), row);
       }
     }
-    for (Encoder encoder : fallible) {
-      encoder.entries().encode(Bytes.EMPTY, row);
+    List<Encoder> tried = hasShortKeys(row) ? fallible : encoders;
+    Bytes key = tried.isEmpty() ? Bytes.EMPTY : key(row);
+    for (Encoder encoder : tried) {
+      encoder.entries().encode(key, row);
     }
   }
 

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
@@ -72,7 +73,7 @@ final class ConstraintEdits {
   private void addUnique(Ddl.Unique unique) {
     List<Index.Part> parts =
         keyColumns(unique.columns()).stream()
-            .map(column -> new Index.Part(column.reference(), false, false))
+            .map(column -> new Index.Part(column.reference(), false, false, RowLimits.ENTRY_BYTES))
             .toList();
     add(
         new Index(
@@ -104,7 +105,10 @@ final class ConstraintEdits {
         create.parts().stream()
             .map(part ->
                 new Index.Part(
-                    expressions.indexPart(part.value()), part.descending(), part.nullsFirst()))
+                    expressions.indexPart(part.value()),
+                    part.descending(),
+                    part.nullsFirst(),
+                    RowLimits.ENTRY_BYTES))
             .toList();
     Expr predicate =
         create.predicate() == null ? null : expressions.indexPredicate(create.predicate());
