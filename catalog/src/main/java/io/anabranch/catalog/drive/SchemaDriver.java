@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import com.google.common.base.Ascii;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -48,8 +47,6 @@ import java.util.function.Supplier;
  * adoption.
  */
 final class SchemaDriver implements SwitchDriver.Owner {
-
-  private static final int AUDITED_CHARACTERS = 2_000;
 
   /** A dead gateway holds other changes of its tables up for this long. */
   private static final Duration RIDER_PATIENCE = Duration.ofSeconds(10);
@@ -375,11 +372,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         .filter(merge -> merge.adoptionId().equals(task.id()))
         .ifPresent(merge -> draft.put(merge.adoptedAt(draft.now())));
     if (task.command() instanceof Task.RunDdl ddl) {
-      draft.audit(
-          task.user(),
-          "ddl",
-          task.databaseName(),
-          Ascii.truncate(String.join(";\n", ddl.statements()), AUDITED_CHARACTERS, "..."));
+      draft.audit(task.user(), "ddl", task.databaseName(), String.join(";\n", ddl.statements()));
     }
     draft.end(task.done(fromVersion + 1, change.notices()));
   }

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.http;
 
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
@@ -11,6 +12,7 @@ import io.anabranch.catalog.service.ApiCall;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
@@ -24,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_REQUESTS = 1_024;
+  private static final int WRITE_BYTES = 16 << 10;
+  private static final Duration AUDIT_WAIT = Duration.ofSeconds(5);
   private static final String BEARER = "Bearer ";
   private final Function<ApiCall, ApiCall.Answer> catalog;
   private final HttpServer server;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore permits = new Semaphore(MAX_REQUESTS);
+
+  /** The whole audit log is an answer of tens of megabytes, so one is made and sent at a time. */
+  private final Semaphore auditTurn = new Semaphore(1, true);
 
   static {
     // The JDK's server is configured only by properties, which it reads once.
@@ -78,7 +85,24 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private void serveApi(HttpExchange exchange) throws IOException {
-    ApiCall.Answer answer = answer(exchange);
+    if (!exchange.getRequestURI().getRawPath().equals(Endpoint.PREFIX + Endpoint.AUDIT.path())) {
+      send(exchange, answer(exchange));
+    } else if (Uninterruptibles.tryAcquireUninterruptibly(auditTurn, AUDIT_WAIT)) {
+      try {
+        send(exchange, answer(exchange));
+      } finally {
+        auditTurn.release();
+      }
+    } else {
+      send(
+          exchange,
+          ApiCall.Answer.of(
+              new Problem(Problem.Kind.UNAVAILABLE, "others are reading the audit log")));
+    }
+  }
+
+  private static void send(HttpExchange exchange, ApiCall.Answer answer) throws IOException {
+
     send(
         exchange,
         answer.status(),
@@ -143,7 +167,10 @@ public final class HttpApi implements AutoCloseable {
           "Content-Security-Policy",
           "default-src 'self'; frame-ancestors 'none'; form-action 'none'; require-trusted-types-for 'script'");
       exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
+      // The server copies each write into a buffer of twice its size, which its connection keeps.
+      for (int from = 0; from < body.length; from += WRITE_BYTES) {
+        exchange.getResponseBody().write(body, from, Math.min(WRITE_BYTES, body.length - from));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import com.google.common.base.Ascii;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import java.time.Instant;
@@ -10,6 +11,8 @@ import java.util.function.LongSupplier;
 
 /** The edits of one atomic update, and the state as they leave it. */
 public final class Draft {
+  private static final int AUDITED_CHARACTERS = 2_000;
+
   private final Replay replay;
   private final Instant now;
   private final LongSupplier numbers;
@@ -126,7 +129,7 @@ public final class Draft {
                 user,
                 action,
                 subject,
-                detail)));
+                Ascii.truncate(detail, AUDITED_CHARACTERS, "..."))));
   }
 
   public void add(Edit edit) {

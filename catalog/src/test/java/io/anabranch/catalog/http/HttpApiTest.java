@@ -17,9 +17,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,5 +60,41 @@ class HttpApiTest {
         List.of(URI.create("https://127.0.0.1:" + api.address().getPort())),
         "secret",
         Credentials.trusting(folder.resolve(authority).resolve(Credentials.AUTHORITY_FILE)));
+  }
+
+  @Test
+  void theAuditLogGoesToOneReaderAtATime() throws Exception {
+    var reading = new CompletableFuture<Void>();
+    var done = new CompletableFuture<Void>();
+    Function<ApiCall, ApiCall.Answer> catalog =
+        call -> {
+          if (call.path().endsWith("/audit") && reading.complete(null)) {
+            done.join();
+          }
+          return new ApiCall.Answer(200, "x".repeat(100_000));
+        };
+    try (var api =
+            HttpApi.start(
+                catalog, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+        var client = HttpClient.newHttpClient()) {
+      Function<String, CompletableFuture<HttpResponse<String>>> get =
+          path ->
+              client.sendAsync(
+                  HttpRequest.newBuilder(
+                          URI.create(
+                              "http://127.0.0.1:" + api.address().getPort() + "/api/v1" + path))
+                      .build(),
+                  HttpResponse.BodyHandlers.ofString());
+      var first = get.apply("/audit");
+      reading.join();
+      try {
+        assertThat(get.apply("/audit").join().statusCode()).isEqualTo(503);
+        assertThat(get.apply("/branches").join().statusCode()).isEqualTo(200);
+      } finally {
+        done.complete(null);
+      }
+      assertThat(first.join().body()).hasSize(100_000);
+      assertThat(get.apply("/audit").join().statusCode()).isEqualTo(200);
+    }
   }
 }
