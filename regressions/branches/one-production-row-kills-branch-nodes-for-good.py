@@ -5,7 +5,7 @@ of 950,000 small objects (7.6 MB). Nodes have 768MB, and there is no fault. With
 has 60 indexes that include the text, and production updates another column of that row.
 Right: the branch shows the row or lists it as a misfit, and another branch goes on answering. The control's text is a tenth as long.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

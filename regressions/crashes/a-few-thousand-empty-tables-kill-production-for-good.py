@@ -4,7 +4,7 @@ Trigger: CREATE TABLE on production, for 5,000 empty tables of 31 columns, 500 t
 no branch and no fault.
 Right: each works or gets an error of class 53 or 54, and the row that was written first can still be read. The control makes 500 tables.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

@@ -4,7 +4,7 @@ Trigger: one client, one statement at a time, inserts one row of 2 MB into each 
 With the argument `ddl` there is one row of 5 MB in one table, and it is updated after each of 100 unrelated DDL statements.
 Right: all statements succeed, and the node stays up. The control puts the same rows into one table, or leaves out the DDL.
 
-Status: open
+Status: fixed
 """
 
 import sys

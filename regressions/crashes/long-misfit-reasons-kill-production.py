@@ -4,7 +4,7 @@ Trigger: a branch runs `ALTER ref TYPE integer USING ref::integer`. Production t
 quarter of the limit of a row. The approved merge is applied; with the argument `list`, `branch misfits` is run instead. Nodes have 768MB.
 Right: the command names the rows, with a reason of bounded length, and every node stays up. The control's texts have 32 bytes.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

@@ -9,7 +9,7 @@ and is merged. After a restart the build resumes, and the nodes die again.
 Right: the index is built, or refused with an error (PostgreSQL has 54000), and no node dies.
 The control indexes the first 100 characters of the same rows. MEMORY and ROWS change the sizes.
 
-Status: open
+Status: fixed
 """
 
 import io

@@ -4,7 +4,7 @@ Trigger: one ALTER TABLE of under 800 bytes on a branch adds 20 columns `char(10
 The catalog has 384MB, which is what `anabranch up` gives it. There is no fault.
 Right: it works or is refused, and `branch list` answers. The control has `char(100)`.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

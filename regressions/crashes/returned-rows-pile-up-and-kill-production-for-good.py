@@ -5,7 +5,7 @@ documents of 900 KB. Meanwhile the number of other clients with a small transact
 There are 8 shards on nodes of 768MB, and no fault. REPLICAS=3 shows it on three replicas.
 Right: no node exits (errors of class 53 are fine). The control returns only the id.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -8,7 +8,7 @@ is 8 MB). A merge changes the type of another column. After a restart the build 
 Right: the merge completes, or is refused, and no node dies.
 The control spreads the same 280 MB over all rows. MEMORY and ROW_MB change the sizes.
 
-Status: open
+Status: fixed, checked
 """
 
 import io

@@ -4,7 +4,7 @@ Trigger: an application appends 4 MB to one row, again and again, by UPDATE. The
 Right: the UPDATE that would pass 8 MB gets 54000, and all nodes stay up.
 The control replaces the 4 MB instead of appending them.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -6,7 +6,7 @@ That is done up to 15 times.
 Right: the updates commit, or some fail with 53200. The node lives.
 Control: the same updates, one after another, twice.
 
-Status: open
+Status: fixed, checked
 """
 
 import glob

@@ -4,7 +4,7 @@ Trigger: one SELECT of one row of a table, whose 30 result columns have 15 MB ea
 Right: 54000 or 53200 (or the row), and all nodes stay up.
 The control leaves FROM out, so that the gateway computes the row. It gives 54000.
 
-Status: open
+Status: fixed
 """
 
 import time

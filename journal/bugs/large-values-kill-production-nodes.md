@@ -1,0 +1,13 @@
+# Large jsonb, many indexes or a generated column killed a node
+
+**Found by:** Independent model-run testing of 03e44ccd.
+
+**How it showed.** Three ways, each within the limit on rows: four `@>` at once over 7 MB of jsonb; a row of 7 MB under eight indexes; 600 small rows whose generated column made 1 MB of each.
+
+**Cause.** A jsonb tree took thirty times its text, and `@>` made a key for each element. Index entries had no limit. A piece of a load was sized by its rows as they were sent.
+
+**Fix.** jsonb over 32 KB is checked once and then read as a view of its text (`LargeJson`), so it gives the same values and errors. An element is parsed each time it is asked for, which is slower where one is read often. `@>` keeps keys only for what it looks for. A row's key and entries may take 8 MB together. A piece that grows by more than 2 MB is declined, and its rows go in one by one.
+
+**Test.** `LargeJsonTest` holds the view to the tree on random documents. `ShardLimitsTest` has the entries. The script passes in all three forms.
+
+**Along the way.** Changing one member of an object with very many members still builds all of them.
