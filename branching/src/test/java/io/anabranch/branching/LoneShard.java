@@ -3,6 +3,7 @@ package io.anabranch.branching;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
@@ -68,8 +69,8 @@ final class LoneShard implements ShardHost, AutoCloseable {
     run(() -> apply(command));
   }
 
-  /** Keeps what the role proposes by itself from being applied meanwhile. */
-  void withholdProposals(Runnable work) {
+  /** Keeps any branch from being told meanwhile that it has caught up. */
+  void withholdCatchUps(Runnable work) {
     withholding = true;
     work.run();
     withholding = false;
@@ -161,7 +162,9 @@ final class LoneShard implements ShardHost, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> propose(Bytes command) {
-    return when(() -> !withholding && has(role.requires(command)))
+    return when(() ->
+            !(withholding && MirrorCommand.decode(command) instanceof MirrorCommand.CaughtUp)
+                && has(role.requires(command)))
         .thenRunAsync(() -> apply(batch -> role.apply(batch, command)), loop);
   }
 

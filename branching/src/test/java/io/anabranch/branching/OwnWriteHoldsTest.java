@@ -132,6 +132,17 @@ class OwnWriteHoldsTest {
   }
 
   @Test
+  void aHoldThatEndsAtTheMergeOfTheSameKeyFindsARowThatMoved() {
+    pair.pause(branch);
+    pair.ddl(branch, BY_CODE);
+    pair.delete(branch, "1,1,10,p");
+    pair.put(PRODUCTION, "1,1,11,p");
+    pair.awaitMirror();
+    pair.resumeAtSwap(branch, BY_CODE);
+    assertShows("1,2,20,p", "1,3,30,p");
+  }
+
+  @Test
   void anotherBranchsNewKeyWritesNoHiddenKey() {
     pair.delete(branch, "1,1,10,p");
     long before = pair.hiddenDigest(branch);

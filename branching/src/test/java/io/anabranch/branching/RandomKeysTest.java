@@ -4,6 +4,7 @@ import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -104,6 +105,10 @@ class RandomKeysTest {
       default -> {
         if (random.nextInt(3) == 0) {
           story.add("reset");
+          if (branchKey != anchorKey) {
+            // Whether the two sides share a key at the reset depends on how far the branch is.
+            check();
+          }
           pair.reset(branch);
           own.clear();
           hidden.clear();
@@ -220,6 +225,8 @@ class RandomKeysTest {
     if (pausedRows == null) {
       check();
       story.add("pause");
+      // A branch that is catching up lets a cut pass, and the catalog would make another.
+      pair.until(() -> pair.feeding(branch) == Feeding.LIVE);
       pair.pause(branch);
       pausedRows = List.copyOf(production);
       pausedKey = productionKey;

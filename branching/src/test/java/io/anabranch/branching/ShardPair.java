@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
-import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
@@ -153,10 +152,20 @@ final class ShardPair implements AutoCloseable {
   void resumeAndReset(DatabaseId id) {
 
     SwitchPlan plan = SwitchPlan.reset(schema(id).version(), anchors.get(id));
-    Bytes resume = new MirrorCommand.Resume(id, numbers.incrementAndGet()).encode();
-    branches.withholdProposals(() -> {
-      branches.step(batch -> branches.role.apply(batch, resume));
+    branches.withholdCatchUps(() -> {
+      resume(id);
       assertThat(change(id, plan)).isEmpty();
+    });
+  }
+
+  /**
+   * Ends a pause, and lets the mirror pass a swap before the branch is told that it has caught up.
+   */
+  void resumeAtSwap(DatabaseId id, String sql) {
+    branches.withholdCatchUps(() -> {
+      resume(id);
+      alterProduction(sql);
+      awaitMirror();
     });
   }
 

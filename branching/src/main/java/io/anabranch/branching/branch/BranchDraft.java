@@ -199,6 +199,7 @@ public final class BranchDraft {
   /** Follows production's swap, which comes just after the given position. */
   public void follow(
       ProductionTables old, ProductionTables.Shadow swapped, LogTail before, Tables mirror) {
+    identities.swapsFrom(old.current());
     SchemaChange change = swapped.change();
     Base base = fed;
     if (base == null) {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -34,9 +35,15 @@ final class Identities {
   private final ChangeContext context;
   private final Map<Versions, Span> spans = new HashMap<>();
   private final Set<TreeId> carriedByRows = new HashSet<>();
+  private @Nullable Tables beforeSwap;
 
   Identities(ChangeContext context) {
     this.context = context;
+  }
+
+  /** Notes the mirror's tables as they are stored, where this command is a swap of production's. */
+  void swapsFrom(Tables mirror) {
+    beforeSwap = mirror;
   }
 
   /** Returns the trees of hidden keys whose translation took production's rows. */
@@ -77,7 +84,8 @@ final class Identities {
     if (!identity.isOwnKey()
         && rows != null
         && rows.keepsKey()
-        && base.productionVersion() > version) {
+        && base.productionVersion() > version
+        && (!leavesHold(before, after) || isStored(rows) || beforeSwap != null)) {
       version = base.productionVersion();
       identity = describe(table, version, after.anchor(), base);
     }
@@ -228,17 +236,40 @@ final class Identities {
   private HiddenKeys.@Nullable NewRows newRows(
       Branch before, Former former, Branch after, Table table, long version) {
     BaseTable rows = after.base().tables().get(table.id());
-    // Only a branch that leaves a hold comes to rows of another moment. Those of a swap or a seed
-    // can be read only once the command that brings them has committed.
-    if (rows == null || before.hold() == null || after.hold() != null || !isStored(rows)) {
+    if (rows == null
+        || !leavesHold(before, after)
+        || isCreated(before.anchor(), former.table().id())) {
       return null;
     }
-    RowMapping oldKey = formerKey(before, former, rows, after.base()).orElse(null);
-    RowMapping newKey = sourceKey(rows, after.base(), version).orElse(null);
+    if (isStored(rows)) {
+      return newRows(
+          rows.source(), rows.sourceRows(), after.base().productionVersion(), former, version);
+    }
+    // A swap's rows can be read only once it has committed, and its old ones are of the same
+    // moment.
+    Tables old = beforeSwap;
+    return old == null || !old.placements().containsKey(table.id())
+        ? null
+        : newRows(
+            old.schema().table(table.id()),
+            old.placement(table.id()).rows(),
+            old.schema().version(),
+            former,
+            version);
+  }
+
+  private HiddenKeys.@Nullable NewRows newRows(
+      Table source, TreeId rows, long at, Former former, long version) {
+    RowMapping oldKey = keyOf(source, at, former.version()).orElse(null);
+    RowMapping newKey = keyOf(source, at, version).orElse(null);
     return oldKey == null || newKey == null
         ? null
-        : new HiddenKeys.NewRows(
-            after.baseTrees(context.store()).open(rows.sourceRows()), oldKey, newKey);
+        : new HiddenKeys.NewRows(context.store().tree(rows, null), oldKey, newKey);
+  }
+
+  /** Only then does a branch come to rows of another moment. */
+  private static boolean leavesHold(Branch before, Branch after) {
+    return before.hold() != null && after.hold() == null;
   }
 
   private boolean isStored(BaseTable rows) {
@@ -254,10 +285,12 @@ final class Identities {
 
   /** Returns how the production rows of a base give their key at a version. */
   private Optional<RowMapping> sourceKey(BaseTable rows, Base base, long version) {
-    Layout layout = rows.source().layout();
-    return span(base.productionVersion(), version)
-        .key(rows.source().id(), layout)
-        .map(key -> key.reading(layout));
+    return keyOf(rows.source(), base.productionVersion(), version);
+  }
+
+  private Optional<RowMapping> keyOf(Table source, long at, long version) {
+    Layout layout = source.layout();
+    return span(at, version).key(source.id(), layout).map(key -> key.reading(layout));
   }
 
   private static boolean isCreated(SwitchPlan.Anchor anchor, TableId table) {
