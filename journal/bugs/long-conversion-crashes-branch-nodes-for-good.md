@@ -18,3 +18,5 @@ The shard refuses, and not the catalog, because a merge can swap between the cat
 ## Tests
 
 `LaterMergesTest.aBranchWhoseConversionsGrowTooLargeHoldsUntilItsRebase` and `ddlThatWouldGrowThemTooLargeIsRefused`
+
+In each of the two orders, a cluster of 0.2.0 was left dying and then started with the fix. It opened, another branch had its own row and its own delete, and both branches could be rebased. That was done by hand, and no check repeats it.

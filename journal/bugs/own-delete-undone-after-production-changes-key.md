@@ -36,4 +36,5 @@ A real shard feeds no swap while a switch is armed, and its swap waits for its t
 
 A run of about 1,500 seeds found a bug in the fix (seed 443). A branch that was catching up left its hold in the very command that swapped production to the branch's own key. The new rows cannot be read in that command, so the keys were translated by the hold's stale rows, and a replaced row returned.
 They are translated by the mirror's rows from just before the swap; `aHoldThatEndsAtTheMergeOfTheSameKeyFindsARowThatMoved` shows it. A new seed has no such rows, so there the identity stays until the branch's next change.
-Five more seeds failed. Those that were read look like faults of the model: it took a reset to see a merge that the branch had yet to pass (289), and paused a branch that was still catching up (10201). It waits in those two places.
+Five more seeds failed, for what look like two faults of the model: it took a reset to see a merge that the branch had yet to pass (289, 20291, 20377), and paused a branch that was still catching up (10201, 20445). It waits in those two places.
+All six then passed, and of a second run over the first seeds of the same ranges 525 passed and 0 failed.
