@@ -99,6 +99,11 @@ final class Arguments {
     return TextFormat.format(type(index), value(index), zone());
   }
 
+  /** Counts work beyond that of reading the arguments and making the result once. */
+  void take(long steps) {
+    frame.take(steps);
+  }
+
   long now() {
     return frame.environment.now();
   }

@@ -21,6 +21,7 @@ public final class Frame {
   Environment environment;
   @Nullable RandomGenerator seeded;
   boolean wasNull;
+  private @Nullable Steps steps;
 
   public Frame(Layout layout) {
     this(layout, List.of(), Environment.DEFAULT);
@@ -33,6 +34,17 @@ public final class Frame {
     this.environment = environment;
   }
 
+  /** Counts the work of whatever is evaluated against this frame. */
+  public Frame counting(Steps counter) {
+    steps = counter;
+    return this;
+  }
+
+  /** Returns whether the present row has been counted, and was costly. */
+  public boolean wasCostly() {
+    return steps != null && steps.areMany();
+  }
+
   public Frame row(Bytes row) {
     return row(row.array(), 0, row.length());
   }
@@ -40,6 +52,9 @@ public final class Frame {
   /** Moves to a stored row, whose bytes must stay unchanged while it is the current one. */
   public Frame row(byte[] row, int from, int length) {
     view.wrap(row, from, length);
+    if (steps != null) {
+      steps.beginRow();
+    }
     return this;
   }
 
@@ -50,6 +65,20 @@ public final class Frame {
   /** Returns whether the last {@link Evaluator#evaluateLong} gave NULL. */
   public boolean wasNull() {
     return wasNull;
+  }
+
+  void take(long count) {
+    if (steps != null) {
+      steps.take(count);
+    }
+  }
+
+  /** Counts the work of reading or making a value, and returns the value. */
+  @Nullable Object counted(@Nullable Object value) {
+    if (steps != null) {
+      steps.take(Steps.of(value));
+    }
+    return value;
   }
 
   @Nullable Object parameter(int index) {

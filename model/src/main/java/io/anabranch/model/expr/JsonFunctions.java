@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of jsonb. */
 final class JsonFunctions {
+  private static final int COMPARISON_STEPS = 50;
+
   private JsonFunctions() {}
 
   static void defineIn(Library library) {
@@ -66,8 +68,8 @@ final class JsonFunctions {
             .variadic()
             .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
         a -> follow(a.json(0), a.notNull(1).mapToObj(a::text).toList(), JsonPaths.indexes(a)));
-    library.define("@>", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a.json(0), a.json(1)));
-    library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a.json(1), a.json(0)));
+    library.define("@>", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a, a.json(0), a.json(1)));
+    library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a, a.json(1), a.json(0)));
     library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
     library
         .define("?|", BOOLEAN, JSONB, TEXT)
@@ -174,26 +176,29 @@ final class JsonFunctions {
         : elements(value).contains(new Json.Text(key));
   }
 
-  private static boolean containsAtTop(Json whole, Json part) {
+  private static boolean containsAtTop(Arguments a, Json whole, Json part) {
     return contains(
+        a,
         whole,
         (whole instanceof Array && !(part instanceof Members)) ? new Array(elements(part)) : part);
   }
 
-  private static boolean contains(@Nullable Json whole, Json part) {
+  private static boolean contains(Arguments a, @Nullable Json whole, Json part) {
+    // Arrays of containers are compared each with each.
+    a.take(COMPARISON_STEPS + (part instanceof Members ? 0 : Steps.of(whole) + Steps.of(part)));
     return switch (part) {
       case Members wanted ->
           whole instanceof Members object
               && wanted.members().entrySet().stream()
-                  .allMatch(
-                      member -> contains(object.members().get(member.getKey()), member.getValue()));
+                  .allMatch(member ->
+                      contains(a, object.members().get(member.getKey()), member.getValue()));
       case Array wanted ->
-          whole instanceof Array array && containsAll(array.elements(), wanted.elements());
+          whole instanceof Array array && containsAll(a, array.elements(), wanted.elements());
       default -> whole != null && whole.sortKey().equals(part.sortKey());
     };
   }
 
-  private static boolean containsAll(List<Json> held, List<Json> wanted) {
+  private static boolean containsAll(Arguments a, List<Json> held, List<Json> wanted) {
     Set<Bytes> missing =
         wanted.stream().map(Json::sortKey).collect(Collectors.toCollection(HashSet::new));
     for (Iterator<Json> each = held.iterator(); each.hasNext() && !missing.isEmpty(); ) {
@@ -203,7 +208,7 @@ final class JsonFunctions {
         .allMatch(part ->
             !missing.contains(part.sortKey())
                 || ((part instanceof Array || part instanceof Members)
-                    && held.stream().anyMatch(element -> contains(element, part))));
+                    && held.stream().anyMatch(element -> contains(a, element, part))));
   }
 
   private static Json concatenate(Json left, Json right) {

@@ -64,16 +64,21 @@ final class MathFunctions {
         .define("sqrt", NUMERIC, NUMERIC)
         .revised(_ -> true)
         .as(a -> root(a.numeric(0), a.revised() ? RoundingMode.DOWN : RoundingMode.HALF_UP));
-    library.define("exp", NUMERIC, NUMERIC).as(a -> exponential(a.numeric(0)));
+    library.define("exp", NUMERIC, NUMERIC).as(bySeries(a -> exponential(a.numeric(0))));
     library
         .define("ln", NUMERIC, NUMERIC)
-        .as(a ->
-            inexact(
-                logarithmDigits(a.numeric(0)),
-                context -> BigDecimalMath.log(a.numeric(0), context),
-                a.numeric(0)));
-    library.define("log log10", NUMERIC, NUMERIC).as(a -> logarithm(BigDecimal.TEN, a.numeric(0)));
-    library.define("log", NUMERIC, NUMERIC, NUMERIC).as(a -> logarithm(a.numeric(0), a.numeric(1)));
+        .as(
+            bySeries(a ->
+                inexact(
+                    logarithmDigits(a.numeric(0)),
+                    context -> Logarithms.natural(a.numeric(0), context),
+                    a.numeric(0))));
+    library
+        .define("log log10", NUMERIC, NUMERIC)
+        .as(bySeries(a -> logarithm(BigDecimal.TEN, a.numeric(0))));
+    library
+        .define("log", NUMERIC, NUMERIC, NUMERIC)
+        .as(bySeries(a -> logarithm(a.numeric(0), a.numeric(1))));
     library
         .define("^ power pow", NUMERIC, NUMERIC, NUMERIC)
         .revised(
@@ -81,7 +86,23 @@ final class MathFunctions {
                 1,
                 BigDecimal.class,
                 exponent -> !isWhole(exponent) || exponent.abs().compareTo(BigDecimal.TEN) > 0))
-        .as(a -> power(a.numeric(0), a.numeric(1), a.revised()));
+        .as(
+            bySeries(a -> {
+              // A whole power takes a multiplication or two for each bit of its exponent.
+              long exponentDigits = Math.max(0, a.numeric(1).precision() - a.numeric(1).scale());
+              a.take(8 * exponentDigits * Steps.of(a.numeric(1)));
+              return power(a.numeric(0), a.numeric(1), a.revised());
+            }));
+  }
+
+  /** Counts a function's work as a few multiplications for each digit of its result. */
+  private static Signature.Body bySeries(Function<Arguments, BigDecimal> function) {
+    return a -> {
+      BigDecimal result = function.apply(a);
+      long digits = Math.min(Math.max(result.precision(), result.scale()), MAX_WHOLE_DIGITS);
+      a.take(4 * (digits + GUARD_DIGITS) * Steps.ofDigits(digits + GUARD_DIGITS));
+      return result;
+    };
   }
 
   private static double power(double base, double exponent) {
@@ -118,7 +139,7 @@ final class MathFunctions {
     return inexact(
         digits,
         context ->
-            BigDecimalMath.log(number, context).divide(BigDecimalMath.log(base, context), context),
+            Logarithms.natural(number, context).divide(Logarithms.natural(base, context), context),
         base,
         number);
   }
@@ -134,7 +155,7 @@ final class MathFunctions {
   }
 
   private static double roughLogarithm(BigDecimal number) {
-    return BigDecimalMath.log(number.abs(), MathContext.DECIMAL64).doubleValue();
+    return Logarithms.natural(number.abs(), MathContext.DECIMAL64).doubleValue();
   }
 
   private static boolean isWhole(BigDecimal number) {
@@ -156,17 +177,24 @@ final class MathFunctions {
         (int) digits,
         revised && whole ? MAX_DIGITS_BY_SQUARING : MAX_WHOLE_DIGITS,
         scale,
-        context ->
-            digits < -MAX_WHOLE_DIGITS
-                ? BigDecimal.ZERO
-                : BigDecimalMath.pow(base, exponent, context));
+        context -> digits < -MAX_WHOLE_DIGITS ? BigDecimal.ZERO : raised(base, exponent, context));
+  }
+
+  private static BigDecimal raised(BigDecimal base, BigDecimal exponent, MathContext context) {
+    if (isWhole(exponent) || base.signum() == 0) {
+      return BigDecimalMath.pow(base, exponent, context);
+    }
+    // These are the library's steps and precisions, on which stored results depend.
+    MathContext wider = new MathContext(context.getPrecision() + 6);
+    return BigDecimalMath.exp(exponent.multiply(Logarithms.natural(base, wider), wider), wider)
+        .round(context);
   }
 
   /** The result's scale follows from this estimate, so it is rounded as PostgreSQL's is. */
   private static double estimatedDigits(BigDecimal base, BigDecimal exponent) {
     int scale = Math.max(0, 8 - logarithmDigits(base));
     BigDecimal logarithm =
-        BigDecimalMath.log(base, MathContext.DECIMAL64).setScale(scale, RoundingMode.HALF_UP);
+        Logarithms.natural(base, MathContext.DECIMAL64).setScale(scale, RoundingMode.HALF_UP);
     return logarithm.multiply(exponent).setScale(scale, RoundingMode.HALF_UP).doubleValue()
         * 0.434294481903252;
   }

@@ -111,10 +111,11 @@ final class NodeCompiler {
     boolean zoned = Casts.dependsOnSession(from.kind(), to.kind());
     Zone fixed = Revisions.zoneOfCast(from, to, cast.revision());
     return frame -> {
-      Object value = operand.value(frame);
+      Object value = frame.counted(operand.value(frame));
       return value == null
           ? null
-          : Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : fixed);
+          : frame.counted(
+              Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : fixed));
     };
   }
 
@@ -142,10 +143,12 @@ final class NodeCompiler {
             @Nullable Object[] values = new Object[arguments.length];
             boolean anyNull = false;
             for (int i = 0; i < values.length; i++) {
-              values[i] = arguments[i].value(frame);
+              values[i] = frame.counted(arguments[i].value(frame));
               anyNull |= values[i] == null;
             }
-            return (strict && anyNull) ? null : body.apply(new Arguments(call, values, frame));
+            return (strict && anyNull)
+                ? null
+                : frame.counted(body.apply(new Arguments(call, values, frame)));
           };
     };
   }
@@ -194,8 +197,8 @@ final class NodeCompiler {
       };
     }
     return frame -> {
-      Object first = left.value(frame);
-      Object second = right.value(frame);
+      Object first = frame.counted(left.value(frame));
+      Object second = frame.counted(right.value(frame));
       return (first == null || second == null)
           ? withNull(comparison, first == null && second == null)
           : Boolean.valueOf(comparison.holds(Values.compare(type, first, second)));
@@ -233,7 +236,7 @@ final class NodeCompiler {
       return frame -> frame.view().isNull(field);
     }
     Node node = compile(operand);
-    return frame -> node.value(frame) == null;
+    return frame -> frame.counted(node.value(frame)) == null;
   }
 
   private Node in(In in) {
@@ -241,13 +244,13 @@ final class NodeCompiler {
     Node operand = compile(in.operand());
     Node[] candidates = compileAll(in.candidates());
     return frame -> {
-      Object value = operand.value(frame);
+      Object value = frame.counted(operand.value(frame));
       if (value == null) {
         return null;
       }
       boolean anyNull = false;
       for (Node candidate : candidates) {
-        Object other = candidate.value(frame);
+        Object other = frame.counted(candidate.value(frame));
         if (other == null) {
           anyNull = true;
         } else if (Values.compare(type, value, other) == 0) {

@@ -35,10 +35,10 @@ final class PatternFunctions {
   static void defineIn(Library library) {
     // A char(n) keeps its padding when it is matched, unlike when it is cast to text.
     for (Kind subject : List.of(TEXT, CHAR)) {
-      library.define("~~", BOOLEAN, subject, TEXT).as(a -> like(a.text(0), a.text(1)));
+      library.define("~~", BOOLEAN, subject, TEXT).as(a -> like(a, a.text(0), a.text(1)));
       library
           .define("~~*", BOOLEAN, subject, TEXT)
-          .as(a -> like(TextFunctions.lower(a.text(0)), TextFunctions.lower(a.text(1))));
+          .as(a -> like(a, TextFunctions.lower(a.text(0)), TextFunctions.lower(a.text(1))));
       library.define("~", BOOLEAN, subject, TEXT).revised(MATCHES_DIFFER).as(a -> matches(a, ""));
       library.define("~*", BOOLEAN, subject, TEXT).revised(_ -> true).as(a -> matches(a, "i"));
     }
@@ -74,7 +74,7 @@ final class PatternFunctions {
   /**
    * On a mismatch only the last % needs to take more, which bounds the work by length times length.
    */
-  private static boolean like(String text, String pattern) {
+  private static boolean like(Arguments a, String text, String pattern) {
     int at = 0;
     int next = 0;
     int afterPercent = -1;
@@ -98,6 +98,7 @@ final class PatternFunctions {
         at = text.offsetByCodePoints(at, 1);
         next = pattern.offsetByCodePoints(next, escaped ? 2 : 1);
       } else if (afterPercent >= 0) {
+        a.take(at - retryAt);
         retryAt = text.offsetByCodePoints(retryAt, 1);
         at = retryAt;
         next = afterPercent;
@@ -129,20 +130,22 @@ final class PatternFunctions {
   }
 
   private static boolean matches(Arguments a, String flags) {
-    return Regex.of(a.text(1), flags, a.revised()).search(a.text(0)).find(0);
+    return Regex.of(a.text(1), flags, a.revised()).search(a.text(0), a::take).find(0);
   }
 
   private static @Nullable String firstMatch(Arguments a, int group) {
-    Search match = Regex.of(a.text(1), "", a.revised()).search(a.text(0));
+    Search match = Regex.of(a.text(1), "", a.revised()).search(a.text(0), a::take);
     return match.find(0) ? match.group(Math.min(group, match.groupCount())) : null;
   }
 
   private static String replace(Arguments a, String flags) {
-    Search match = Regex.of(a.text(1), flags.replace("g", ""), a.revised()).search(a.text(0));
+    Search match =
+        Regex.of(a.text(1), flags.replace("g", ""), a.revised()).search(a.text(0), a::take);
     StringBuilder out = new StringBuilder();
     int copied = 0;
     int from = 0;
     while (from <= a.text(0).length() && match.find(from)) {
+      a.take(a.text(2).length());
       appendReplacement(out.append(a.text(0), copied, match.start()), a.text(2), match);
       copied = match.end();
       if (!flags.contains("g")) {

@@ -8,11 +8,11 @@ import static io.anabranch.model.type.Type.Kind.INTEGER;
 import static io.anabranch.model.type.Type.Kind.TEXT;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Texts;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +167,7 @@ final class TextFunctions {
   }
 
   private static long position(String text, String part) {
-    int at = text.indexOf(part);
+    int at = new TextSearch(part).in(text, 0);
     return at < 0 ? 0 : text.codePointCount(0, at) + 1L;
   }
 
@@ -192,20 +192,32 @@ final class TextFunctions {
     if (position == 0) {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "field position must not be zero");
     }
-    List<String> parts =
-        delimiter.isEmpty() ? List.of(text) : Splitter.on(delimiter).splitToList(text);
-    return Math.abs(position) > parts.size()
-        ? ""
-        : parts.get((int) (position > 0 ? position - 1 : parts.size() + position));
+    if (delimiter.isEmpty()) {
+      return Math.abs(position) == 1 ? text : "";
+    }
+    TextSearch search = new TextSearch(delimiter);
+    long before = position > 0 ? position - 1 : search.allIn(text).count() + 1 + position;
+    int from = before < 0 ? -1 : 0;
+    for (long i = 0; i < before && from >= 0; i++) {
+      int at = search.in(text, from);
+      from = at < 0 ? -1 : at + delimiter.length();
+    }
+    if (from < 0) {
+      return "";
+    }
+    int to = search.in(text, from);
+    return text.substring(from, to < 0 ? text.length() : to);
   }
 
   private static String trim(String text, String characters, boolean leading, boolean trailing) {
+    BitSet unwanted = new BitSet();
+    characters.codePoints().forEach(unwanted::set);
     int from = 0;
     int to = text.length();
-    while (leading && from < to && characters.indexOf(text.codePointAt(from)) >= 0) {
+    while (leading && from < to && unwanted.get(text.codePointAt(from))) {
       from = text.offsetByCodePoints(from, 1);
     }
-    while (trailing && from < to && characters.indexOf(text.codePointBefore(to)) >= 0) {
+    while (trailing && from < to && unwanted.get(text.codePointBefore(to))) {
       to = text.offsetByCodePoints(to, -1);
     }
     return text.substring(from, to);
@@ -226,10 +238,15 @@ final class TextFunctions {
     if (from.isEmpty()) {
       return text;
     }
-    checkLength(
-        text.length()
-            + (Splitter.on(from).splitToStream(text).count() - 1) * (to.length() - from.length()));
-    return text.replace(from, to);
+    TextSearch search = new TextSearch(from);
+    checkLength(text.length() + search.allIn(text).count() * (to.length() - from.length()));
+    StringBuilder out = new StringBuilder();
+    int copied = 0;
+    for (int at = search.in(text, 0); at >= 0; at = search.in(text, copied)) {
+      out.append(text, copied, at).append(to);
+      copied = at + from.length();
+    }
+    return out.append(text, copied, text.length()).toString();
   }
 
   private static String translate(String text, String from, String to) {

@@ -3,6 +3,7 @@ package io.anabranch.model.regex;
 import io.anabranch.model.regex.Syntax.Preference;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,11 @@ final class PostgresSearch implements Search {
   private int end;
   private @Nullable String @Nullable [] groups;
 
-  PostgresSearch(Automaton automaton, int groupCount, String text) {
+  PostgresSearch(Automaton automaton, int groupCount, String text, LongConsumer steps) {
     this.text = text;
     this.groupCount = groupCount;
     whole = automaton.whole();
-    scanner = new Scanner(automaton, text);
+    scanner = new Scanner(automaton, text, steps);
     startsFromEnd = scanner.startsFromEnd(whole);
   }
 

@@ -6,6 +6,7 @@ import com.google.re2j.PatternSyntaxException;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,34 @@ final class Re2Translation {
   private static final java.util.regex.Pattern GROUP_REPEAT =
       java.util.regex.Pattern.compile("\\)\\{(?:\\d*,)?(\\d{1,9}),?}");
 
+  /** RE2 finds a pattern's fixed start faster in a string, so a short one is counted at once. */
+  private static final int SHORT_TEXT = 4096;
+
+  /** A text that reports each character that is read. */
+  private record CountedText(String text, long stepsPerCharacter, LongConsumer steps)
+      implements CharSequence {
+    @Override
+    public char charAt(int index) {
+      steps.accept(stepsPerCharacter);
+      return text.charAt(index);
+    }
+
+    @Override
+    public int length() {
+      return text.length();
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+      return text.substring(start, end);
+    }
+
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
+
   private final Pattern pattern;
 
   Re2Translation(String source, boolean ignoreCase) {
@@ -55,8 +84,13 @@ final class Re2Translation {
     }
   }
 
-  Search search(String text) {
-    Matcher matcher = pattern.matcher(text);
+  Search search(String text, LongConsumer steps) {
+    // RE2 does not tell how many of its states are active, so a share of them is assumed.
+    long stepsPerCharacter = 1L + pattern.programSize() / 8;
+    boolean isShort = text.length() <= SHORT_TEXT;
+    steps.accept(isShort ? stepsPerCharacter * text.length() : 0);
+    Matcher matcher =
+        pattern.matcher(isShort ? text : new CountedText(text, stepsPerCharacter, steps));
     return new Search() {
       @Override
       public boolean find(int from) {

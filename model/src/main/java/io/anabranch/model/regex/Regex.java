@@ -3,7 +3,8 @@ package io.anabranch.model.regex;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.SqlException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /** A compiled regular expression. Matching never backtracks. */
@@ -26,14 +27,14 @@ public final class Regex {
 
   private record Key(String source, boolean ignoreCase, boolean revised) {}
 
-  private final Function<String, Search> searches;
+  private final BiFunction<String, LongConsumer, Search> searches;
   private final int states;
 
   private Regex(Key key) {
     if (key.revised()) {
       RegexParser parser = new RegexParser(key.source(), key.ignoreCase());
       Automaton automaton = new Automaton(parser.parse());
-      searches = text -> new PostgresSearch(automaton, parser.groupCount(), text);
+      searches = (text, steps) -> new PostgresSearch(automaton, parser.groupCount(), text, steps);
       states = automaton.size();
     } else {
       searches = new Re2Translation(key.source(), key.ignoreCase())::search;
@@ -65,14 +66,15 @@ public final class Regex {
       return true;
     }
     try {
-      return of(source, "", true).search("").groupCount()
-          != of(source, "", false).search("").groupCount();
+      return of(source, "", true).search("", _ -> {}).groupCount()
+          != of(source, "", false).search("", _ -> {}).groupCount();
     } catch (SqlException _) {
       return true;
     }
   }
 
-  public Search search(String text) {
-    return searches.apply(text);
+  /** Starts a search, which reports its steps as it goes, and which the consumer may thus stop. */
+  public Search search(String text, LongConsumer steps) {
+    return searches.apply(text, steps);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 
 /**
  * Runs stretches of an automaton over one text, forwards or backwards, in all their states at once.
@@ -19,6 +20,7 @@ final class Scanner {
 
   private final Automaton automaton;
   private final String text;
+  private final LongConsumer counter;
 
   /** For each state, the last round that reached it. A round is one place of one run. */
   private final int[] reachedIn;
@@ -29,7 +31,8 @@ final class Scanner {
   private int round;
   private long steps;
 
-  Scanner(Automaton automaton, String text) {
+  Scanner(Automaton automaton, String text, LongConsumer counter) {
+    this.counter = counter;
     this.automaton = automaton;
     this.text = text;
     reachedIn = new int[automaton.size()];
@@ -103,6 +106,7 @@ final class Scanner {
     active = following;
     following = spare;
     int activeCount = count;
+    counter.accept(activeCount);
     count = 0;
     round++;
     for (int i = 0; i < activeCount; i++) {

@@ -85,6 +85,30 @@ public sealed interface Json {
     return new Members(member == null ? Map.of() : Map.of(key, member));
   }
 
+  /** Returns about how much heap the value takes, which for a tree is many times its text. */
+  default long heapBytes() {
+    long bytes = 64;
+    switch (this) {
+      case Text(String value) -> bytes += 2L * value.length();
+      case Decimal(BigDecimal value) -> bytes += value.precision() + Math.abs(value.scale());
+      case Array(LargeJson.Elements view) -> bytes += view.heapBytes();
+      case Members(LargeJson.Members view) -> bytes += view.heapBytes();
+      case Array(List<Json> elements) -> {
+        for (Json element : elements) {
+          bytes += element.heapBytes();
+        }
+      }
+      case Members(Map<String, Json> members) -> {
+        bytes += 128;
+        for (var member : members.entrySet()) {
+          bytes += 64 + 2L * member.getKey().length() + member.getValue().heapBytes();
+        }
+      }
+      case Null _, Bool _ -> {}
+    }
+    return bytes;
+  }
+
   /** Returns the word that jsonb_typeof gives. */
   default String typeName() {
     return switch (this) {

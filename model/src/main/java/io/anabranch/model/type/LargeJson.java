@@ -58,6 +58,11 @@ final class LargeJson {
                 : new Json.Members(new Members(marks(at))));
   }
 
+  /** Counts a container's text and its marks, which is all that it keeps of its parts. */
+  private static long heapOf(int[] marks) {
+    return 2L * (marks[marks.length - 1] - marks[0]) + 8L * marks.length;
+  }
+
   /** Finds a container's brackets and its own commas and colons. If it is empty it has one mark. */
   private int[] marks(int start) {
     IntStream.Builder marks = IntStream.builder().add(start);
@@ -82,11 +87,15 @@ final class LargeJson {
     return marks.build().toArray();
   }
 
-  private final class Elements extends AbstractList<Json> implements RandomAccess {
+  final class Elements extends AbstractList<Json> implements RandomAccess {
     private final int[] marks;
 
-    Elements(int[] marks) {
+    private Elements(int[] marks) {
       this.marks = marks;
+    }
+
+    long heapBytes() {
+      return heapOf(marks);
     }
 
     @Override
@@ -119,6 +128,10 @@ final class LargeJson {
         Arrays.stream(places).forEach(place -> sorted.put(key(place), place));
         order = Ints.asList(Ints.toArray(sorted.values()));
       }
+    }
+
+    long heapBytes() {
+      return heapOf(marks);
     }
 
     private String key(int place) {
