@@ -7,6 +7,7 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
@@ -43,7 +44,9 @@ public final class Execution implements AutoCloseable {
     this.environment =
         session.work().environment().ofStatement(session.services().scheduler().epochMillis());
     this.memory = session.services().memory().open();
-    this.frame = new Frame(Formula.NO_ROW, new SlotValues(), environment);
+    this.frame =
+        new Frame(Formula.NO_ROW, new SlotValues(), environment)
+            .counting(Steps.checkedBy(session.cancellation()::yieldAndCheck));
   }
 
   public Session session() {

@@ -29,6 +29,15 @@ public record KeySpan(
     return !prefix.isEmpty() || lower != null || upper != null;
   }
 
+  /** Returns how many values it stands for: its prefixes, or its shard keys if those are more. */
+  public long size() {
+    long combinations = 1;
+    for (List<Formula> choices : prefix) {
+      combinations *= Math.max(1, choices.size());
+    }
+    return Math.max(combinations, shardKeys == null ? 0 : shardKeys.size());
+  }
+
   /** Returns every combination of prefix values. A comparison with NULL matches nothing. */
   List<List<Object>> prefixes(Execution execution) {
     List<List<Object>> combinations = List.of(List.of());

@@ -16,7 +16,8 @@ public final class RowSizes {
   public static long of(List<Object> row) {
     long bytes = ROW_OVERHEAD;
     for (Object value : row) {
-      bytes += VALUE_OVERHEAD + 2 * content(value);
+      bytes +=
+          VALUE_OVERHEAD + (value instanceof Json json ? json.heapBytes() : 2 * content(value));
     }
     return bytes;
   }

@@ -59,7 +59,8 @@ final class Connection {
     this.secret = secret;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    this.input = new MessageReader(socket.getInputStream(), listener.messageRoom);
+    this.input =
+        new MessageReader(socket.getInputStream(), listener.messageRoom, this::dismissStalled);
     this.output = new MessageWriter(socket.getOutputStream());
   }
 
@@ -150,6 +151,13 @@ final class Connection {
     }
   }
 
+  private void dismissStalled() {
+    dismiss(
+        new SqlException(
+            SqlState.OUT_OF_MEMORY,
+            "terminating connection because it stalled in a large message whose memory others need"));
+  }
+
   /** Settles encryption, and returns the startup packet, unless the client only came to cancel. */
   private Optional<Startup> negotiate() throws IOException {
     SSLContext tls = listener.tls;
@@ -182,7 +190,8 @@ final class Connection {
     }
     output.answer('S');
     encrypted = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
-    input = new MessageReader(encrypted.getInputStream(), listener.messageRoom);
+    input =
+        new MessageReader(encrypted.getInputStream(), listener.messageRoom, this::dismissStalled);
     output = new MessageWriter(encrypted.getOutputStream());
   }
 

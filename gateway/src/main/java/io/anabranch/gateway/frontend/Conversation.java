@@ -3,7 +3,6 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
@@ -21,7 +20,6 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
-import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Write;
 import java.io.UncheckedIOException;
@@ -170,8 +168,7 @@ final class Conversation implements AutoCloseable {
     message.expectEnd();
     objects.closeStatement("");
     try (MemoryBudget.Account memory = session.services().memory().open()) {
-      memory.reserve((long) text.length() * Limits.HEAP_PER_STATEMENT_BYTE, "a statement");
-      List<Parsed> statements = Parser.parse(text);
+      List<Parsed> statements = new StatementMemory(memory, "a statement").parse(text);
       boolean wasIdle = work.isEmpty();
       runAll(statements);
       // Drivers send BEGIN with the first statement. If an outage caught a packet with only its
@@ -222,10 +219,9 @@ final class Conversation implements AutoCloseable {
     SharedStatement known = cache.find(session.databaseId(), text, declared);
     objects.prepare(
         name,
-        known == null ? text.length() : 0,
-        () -> {
+        memory -> {
           SharedStatement shared =
-              known != null ? known : cache.add(session.databaseId(), text, declared);
+              known != null ? known : cache.add(session.databaseId(), text, declared, memory);
           if (shared != null) {
             runner.requireUsable(shared);
           }

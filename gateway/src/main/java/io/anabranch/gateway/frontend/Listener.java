@@ -41,8 +41,7 @@ public final class Listener implements AutoCloseable {
   final @Nullable SSLContext tls;
   final Users users;
   final StatementCache statements = new StatementCache();
-  final MessageRoom messageRoom =
-      new MessageRoom(Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT);
+  final MessageRoom messageRoom;
   private final ServerSocket server;
   private final Map<Integer, Connection> connections =
       Metrics.gaugeMapSize("anabranch.gateway.connections", List.of(), new ConcurrentHashMap<>());
@@ -51,6 +50,9 @@ public final class Listener implements AutoCloseable {
   public Listener(InetSocketAddress address, @Nullable SSLContext tls, Services services) {
     this.services = services;
     this.tls = tls;
+    this.messageRoom =
+        new MessageRoom(
+            Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, services.scheduler()::nanos);
     this.users = new Users(services.cluster(), services.scheduler());
     try {
       server = new ServerSocket();

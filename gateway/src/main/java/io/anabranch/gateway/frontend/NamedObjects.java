@@ -8,8 +8,8 @@ import io.anabranch.gateway.limits.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,19 +31,18 @@ final class NamedObjects implements AutoCloseable {
     this.memory = budget.open();
   }
 
-  /** Makes a statement from text of this length, if there is room for it. */
-  void prepare(String name, int textLength, Supplier<PreparedStatement> statement) {
+  /** Makes a statement and keeps the memory that was set aside for parsing it. */
+  void prepare(String name, Function<StatementMemory, PreparedStatement> statement) {
     if (name.isEmpty()) {
       closeStatement(name);
     }
-    long bytes = (long) textLength * Limits.HEAP_PER_STATEMENT_BYTE;
-    memory.reserve(bytes, "prepared statements");
+    var parsing = new StatementMemory(memory, "prepared statements");
     try {
-      PreparedStatement made = statement.get();
+      PreparedStatement made = statement.apply(parsing);
       checkFree(statements, name, SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement");
-      statements.put(name, new Entry<>(made, bytes, 0));
+      statements.put(name, new Entry<>(made, parsing.reserved(), 0));
     } catch (RuntimeException | StackOverflowError e) {
-      memory.release(bytes);
+      memory.release(parsing.reserved());
       throw e;
     }
   }
@@ -51,7 +50,10 @@ final class NamedObjects implements AutoCloseable {
   void add(String name, Portal portal, int depth) {
     checkFree(portals, name, SqlState.DUPLICATE_CURSOR, "portal");
     closePortal(name);
-    long bytes = portal.parameters.bytes();
+    // A named portal keeps its statement after that is replaced or closed.
+    SharedStatement kept = name.isEmpty() ? null : portal.statement.shared;
+    long bytes =
+        portal.parameters.bytes() + (kept == null ? 0 : StatementMemory.bytesOf(kept.parsed()));
     memory.reserve(bytes, "portals");
     portals.put(name, new Entry<>(portal, bytes, depth));
   }

@@ -7,7 +7,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Write;
@@ -17,17 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The statements that clients have prepared lately, so that preparing one again costs a lookup. */
 public final class StatementCache {
-  private static final long TEXT_CHARACTERS = 2 << 20;
-  private static final int ENTRY_WEIGHT = 200;
+  private static final int ENTRY_BYTES = 2400;
 
   /** The source is a statement's text, or its syntax tree if its literals were lifted. */
   private record Key(DatabaseId database, Object source, List<@Nullable Type> declaredTypes) {}
 
   private final Cache<Key, SharedStatement> statements =
       CacheBuilder.newBuilder()
-          .maximumWeight(TEXT_CHARACTERS)
-          .<Key, SharedStatement>weigher(
-              (_, statement) -> ENTRY_WEIGHT + statement.parsed().text().length())
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+          .<Key, SharedStatement>weigher((_, statement) ->
+              Math.toIntExact(ENTRY_BYTES + StatementMemory.bytesOf(statement.parsed())))
           .build();
 
   /** Returns a portal for one statement of a simple query. */
@@ -38,7 +36,7 @@ public final class StatementCache {
             ? Literals.lift(parsed.statement(), session.schema())
             : Optional.empty();
     return lifted
-        .flatMap(shape -> sharedPortal(shape, parsed.text(), session))
+        .flatMap(shape -> sharedPortal(shape, parsed, session))
         .orElseGet(() -> textPortal(new SharedStatement(parsed, List.of()), List.of(), session));
   }
 
@@ -46,14 +44,16 @@ public final class StatementCache {
    * Returns nothing if the shape cannot be planned, so that errors speak of the statement as it was
    * written.
    */
-  private Optional<Portal> sharedPortal(Literals.Lifted shape, String text, Session session) {
+  private Optional<Portal> sharedPortal(Literals.Lifted shape, Parsed written, Session session) {
     Key key = new Key(session.databaseId(), shape.statement(), shape.types());
     SharedStatement known = statements.getIfPresent(key);
     SharedStatement statement =
         known != null
             ? known
             : new SharedStatement(
-                new Parsed(shape.statement(), text, shape.values().size()), shape.types());
+                new Parsed(
+                    shape.statement(), written.text(), shape.values().size(), written.tokens()),
+                shape.types());
     try {
       statement.planOn(session.schema(), session);
     } catch (SqlException e) {
@@ -79,8 +79,11 @@ public final class StatementCache {
 
   /** Returns null for text that holds no statement. */
   @Nullable SharedStatement add(
-      DatabaseId database, String text, List<@Nullable Type> declaredTypes) {
-    List<Parsed> parsed = Parser.parse(text);
+      DatabaseId database,
+      String text,
+      List<@Nullable Type> declaredTypes,
+      StatementMemory memory) {
+    List<Parsed> parsed = memory.parse(text);
     if (parsed.isEmpty()) {
       return null;
     }

@@ -15,9 +15,6 @@ public final class Limits {
 
   public static final int RESULT_COLUMNS = 1664;
 
-  /** The heap that is set aside for each byte of a statement, for its syntax tree and plan. */
-  public static final int HEAP_PER_STATEMENT_BYTE = 12;
-
   public static final int ARRAY_ELEMENTS = 65_535;
 
   public static final int CONNECTIONS = 4096;

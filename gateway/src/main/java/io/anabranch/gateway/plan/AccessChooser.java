@@ -2,10 +2,12 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.KeySpan;
+import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,14 +78,7 @@ final class AccessChooser {
     for (Expr conjunct : conjuncts) {
       if (conjunct instanceof Expr.Or or
           && (long) or.operands().size() * conjuncts.size() < MOST_ALTERNATIVE_WORK) {
-        List<KeySpan> alternatives =
-            or.operands().stream()
-                .map(alternative ->
-                    new Constraints(
-                            Stream.concat(Exprs.conjuncts(alternative).stream(), conjuncts.stream())
-                                .toList())
-                        .span(parts, shardKey))
-                .toList();
+        List<KeySpan> alternatives = spansOf(or, parts);
         if (tightness(alternatives, parts, unique) > tightness(spans, parts, unique)) {
           spans = alternatives;
         }
@@ -95,6 +90,24 @@ final class AccessChooser {
             + (direction == Access.Direction.UNORDERED ? 0 : 2)
             + (index != null && index.predicate() != null ? 1 : 0);
     return new Candidate(index, spans, direction, score);
+  }
+
+  /** Returns a span for each alternative, or none if the other conditions multiply them too far. */
+  private List<KeySpan> spansOf(Expr.Or or, List<Index.Part> parts) {
+    long room = Limits.KEY_RANGES + Exprs.walk(or).count();
+    List<KeySpan> spans = new ArrayList<>();
+    for (Expr alternative : or.operands()) {
+      KeySpan span =
+          new Constraints(
+                  Stream.concat(Exprs.conjuncts(alternative).stream(), conjuncts.stream()).toList())
+              .span(parts, shardKey);
+      room -= span.size();
+      if (room < 0) {
+        return List.of();
+      }
+      spans.add(span);
+    }
+    return spans;
   }
 
   /** Rates a union of spans by its widest. */

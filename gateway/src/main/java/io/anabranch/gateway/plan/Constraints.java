@@ -49,7 +49,7 @@ final class Constraints {
         prefix,
         next == null ? null : edge(next, Expr.Comparison.GREATER, Expr.Comparison.GREATER_OR_EQUAL),
         next == null ? null : edge(next, Expr.Comparison.LESS, Expr.Comparison.LESS_OR_EQUAL),
-        shardKeys == null ? null : Formula.all(shardKeys),
+        shardPart >= 0 ? prefix.get(shardPart) : shardKeys == null ? null : Formula.all(shardKeys),
         shardPart);
   }
 

@@ -198,20 +198,22 @@ final class Joins {
   }
 
   static QueryPlan values(List<List<Term>> rows, Binder binder) {
+    // Binding a term twice would double the work at each level of nested VALUES.
+    List<List<Expr>> bound =
+        rows.stream().map(row -> row.stream().map(binder::bindOpen).toList()).toList();
     List<ResultColumn> columns =
         IntStream.range(0, rows.getFirst().size())
             .mapToObj(i ->
                 new ResultColumn(
                     "column" + (i + 1),
-                    Typing.commonType(
-                        rows.stream().map(row -> binder.bindOpen(row.get(i))).toList(), "VALUES")))
+                    Typing.commonType(bound.stream().map(row -> row.get(i)).toList(), "VALUES")))
             .toList();
     List<List<Formula>> formulas =
-        rows.stream()
+        bound.stream()
             .map(row ->
                 IntStream.range(0, row.size())
                     .mapToObj(i ->
-                        new Formula(binder.bindAs(row.get(i), columns.get(i).type(), "VALUES")))
+                        new Formula(binder.convert(row.get(i), columns.get(i).type(), "VALUES")))
                     .toList())
             .toList();
     return new QueryPlan(

@@ -1,6 +1,8 @@
 package io.anabranch.gateway.plan;
 
 import com.google.common.collect.Sets;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.ReadSet;
@@ -13,6 +15,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the parts of one statement share while it is planned. */
 final class Planning {
+  private static final int MOST_COPIES = 10_000;
+
   final Schema schema;
 
   /** Finds the tables that the transaction creates, which come before the schema's. */
@@ -38,6 +43,8 @@ final class Planning {
   final ArrayParameters arrays;
   final List<String> steps = new ArrayList<>();
   private final Set<QueryPlan> commonsRead = Sets.newIdentityHashSet();
+  private final Set<Query> subqueries = Sets.newIdentityHashSet();
+  private int copies;
 
   /** The accesses that read without locks, and whether one of them may run again or late. */
   final List<Access> plainReads = new ArrayList<>();
@@ -76,6 +83,15 @@ final class Planning {
       execution.expect(reads);
       return command.run(execution);
     };
+  }
+
+  /** Forms such as BETWEEN repeat an operand, so nesting them multiplies their subqueries. */
+  void plans(Query subquery) {
+    if (!subqueries.add(subquery) && ++copies > MOST_COPIES) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the statement repeats its subqueries more than " + MOST_COPIES + " times");
+    }
   }
 
   void reads(QueryPlan common) {

@@ -180,6 +180,7 @@ final class Subqueries {
   }
 
   private QueryPlan plan(Query query, boolean oneColumn) {
+    outer.planning.plans(query);
     QueryPlan plan = QueryPlanner.plan(query, inner, List.of());
     outer.planning.readsAgainOrLate |= inner.isCorrelated();
     if (oneColumn && plan.columns().size() != 1) {

@@ -74,6 +74,12 @@ public final class Cancellation {
     }
   }
 
+  /** Like {@link #check}, for a caller that has worked long enough to let others run at once. */
+  public void yieldAndCheck() {
+    checks = CHECKS_PER_TURN - 1;
+    check();
+  }
+
   /**
    * Returns the error, or if it is a shard's report of this cancellation, one that gives the cause.
    */

@@ -19,12 +19,15 @@ public final class MessageReader implements AutoCloseable {
 
   private final InputStream input;
   private final MessageRoom.Place place;
+  private final Runnable disconnect;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int position;
   private int limit;
   private char lastType;
 
-  public MessageReader(InputStream input, MessageRoom room) {
+  /** Another thread may disconnect a client that stalls in a large message, to fail its read. */
+  public MessageReader(InputStream input, MessageRoom room, Runnable disconnect) {
+    this.disconnect = disconnect;
     this.input = input;
     this.place = room.open();
   }
@@ -129,9 +132,18 @@ public final class MessageReader implements AutoCloseable {
     System.arraycopy(buffer, position, body, 0, filled);
     position = limit;
     while (filled < length) {
-      filled += read(body, filled);
+      int from = filled;
+      int to = Math.min(length, from + MessageRoom.UNIT_BYTES);
+      place.awaitClient(() -> readFully(body, from, to), disconnect);
+      filled = to;
     }
     return body;
+  }
+
+  private void readFully(byte[] target, int from, int to) {
+    for (int at = from; at < to; ) {
+      at += read(target, at, to);
+    }
   }
 
   private void fill(int length) {
@@ -141,14 +153,19 @@ public final class MessageReader implements AutoCloseable {
     System.arraycopy(buffer, position, buffer, 0, limit - position);
     limit -= position;
     position = 0;
-    while (limit < length) {
-      limit += read(buffer, limit);
-    }
+    // Room that is still held is for a Bind whose Execute is late. Its portal is counted elsewhere.
+    place.awaitClient(
+        () -> {
+          while (limit < length) {
+            limit += read(buffer, limit, buffer.length);
+          }
+        },
+        place::leave);
   }
 
-  private int read(byte[] target, int from) {
+  private int read(byte[] target, int from, int to) {
     try {
-      int count = input.read(target, from, target.length - from);
+      int count = input.read(target, from, to - from);
       if (count < 0) {
         throw new EOFException("the client closed the connection");
       }

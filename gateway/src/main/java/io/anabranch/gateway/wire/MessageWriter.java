@@ -17,6 +17,9 @@ public final class MessageWriter {
   private static final int INITIAL_BYTES = 2 * 1024;
   private static final int FLUSH_BYTES = 64 * 1024;
 
+  /** What a connection may keep while it waits for its client, as thousands do at once. */
+  private static final int IDLE_BYTES = 8 * 1024;
+
   private final OutputStream output;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BYTES);
 
@@ -100,7 +103,7 @@ public final class MessageWriter {
 
   public void flush() {
     send();
-    if (buffer.capacity() > 2 * FLUSH_BYTES) {
+    if (buffer.capacity() > IDLE_BYTES) {
       buffer = ByteBuffer.allocate(INITIAL_BYTES);
     }
   }

@@ -7,15 +7,19 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.MessageRoom;
 import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class MessageReaderTest {
   private static final int LARGE = 1 << 20;
 
-  private final MessageRoom room = new MessageRoom(2 * LARGE, Duration.ofMillis(50));
+  private final AtomicLong nanos = new AtomicLong();
+  private final MessageRoom room = new MessageRoom(2 * LARGE, Duration.ofMillis(50), nanos::get);
 
   @Test
   void aMessageWithNoRoomIsRefusedAndTheNextIsRead() {
@@ -45,6 +49,43 @@ class MessageReaderTest {
   }
 
   @Test
+  void aClientThatStallsInAMessageIsDisconnectedOnceItsRoomIsNeeded() {
+    reader(message('B', LARGE)).next();
+    var disconnected = new AtomicBoolean();
+    MessageReader stalled =
+        stallingAfter(
+            Arrays.copyOf(message('B', LARGE), 1000),
+            () -> disconnected.set(true),
+            () -> {
+              assertThat(room.open().take(LARGE, 1)).isFalse();
+              assertThat(disconnected).isFalse();
+              nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+              room.open().take(LARGE, 1);
+            });
+    assertThatThrownBy(stalled::next).isInstanceOf(UncheckedIOException.class);
+    assertThat(disconnected).isTrue();
+  }
+
+  @Test
+  void aClientThatStallsBeforeItsExecuteOnlyLosesItsRoom() {
+    reader(message('B', LARGE)).next();
+    var disconnected = new AtomicBoolean();
+    var taken = new AtomicBoolean();
+    MessageReader stalled =
+        stallingAfter(
+            message('B', LARGE),
+            () -> disconnected.set(true),
+            () -> {
+              nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+              taken.set(room.open().take(LARGE, 1));
+            });
+    stalled.next();
+    assertThatThrownBy(stalled::next).isInstanceOf(UncheckedIOException.class);
+    assertThat(taken).isTrue();
+    assertThat(disconnected).isFalse();
+  }
+
+  @Test
   void aSmallMessageNeedsNoRoom() {
     reader(message('B', LARGE)).next();
     reader(message('B', LARGE)).next();
@@ -63,6 +104,21 @@ class MessageReaderTest {
     assertThat(holdsBatch(new byte[] {'S', 0, 0, 0, 1})).isFalse();
   }
 
+  /** Returns a reader whose client sends these bytes, stalls while others act, and then leaves. */
+  private MessageReader stallingAfter(byte[] sent, Runnable disconnect, Runnable meanwhile) {
+    var input =
+        new ByteArrayInputStream(sent) {
+          @Override
+          public synchronized int read(byte[] into, int from, int length) {
+            if (available() == 0) {
+              meanwhile.run();
+            }
+            return super.read(into, from, length);
+          }
+        };
+    return new MessageReader(input, room, disconnect);
+  }
+
   private boolean holdsBatch(byte[]... afterBegin) {
     MessageReader reader =
         reader(message('Q', 6), com.google.common.primitives.Bytes.concat(afterBegin));
@@ -72,7 +128,9 @@ class MessageReaderTest {
 
   private MessageReader reader(byte[]... messages) {
     return new MessageReader(
-        new ByteArrayInputStream(com.google.common.primitives.Bytes.concat(messages)), room);
+        new ByteArrayInputStream(com.google.common.primitives.Bytes.concat(messages)),
+        room,
+        () -> {});
   }
 
   private static byte[] message(char type, int length) {

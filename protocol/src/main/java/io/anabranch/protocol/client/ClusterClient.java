@@ -43,6 +43,7 @@ public final class ClusterClient {
   private final Scheduler scheduler;
   private final Slots slots;
   private final KeepAlives keepAlives;
+  private final ResultRoom resultRoom = new ResultRoom(Runtime.getRuntime().maxMemory() / 4);
   private final AtomicLong cutId = new AtomicLong();
   private final AtomicLong stamp = new AtomicLong();
   private final AtomicLongArray logIndexes;
@@ -190,6 +191,10 @@ public final class ClusterClient {
 
   Slots slots() {
     return slots;
+  }
+
+  ResultRoom resultRoom() {
+    return resultRoom;
   }
 
   KeepAlives keepAlives() {

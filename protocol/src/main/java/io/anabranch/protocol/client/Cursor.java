@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.NodeId;
@@ -12,48 +13,80 @@ import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query's pages from one shard. It stays one page of rows ahead of its reader, and passes over
- * empty pages by itself, so that all shards scan at once whichever one is being read.
+ * A query's pages from one shard. While there is room it stays one page of rows ahead of its
+ * reader, and passes over empty pages by itself, so that all shards scan at once whichever one is
+ * being read.
  */
 final class Cursor {
+  private static final int SMALL_RESULT_BYTES = 8 << 10;
+
   private final ShardSession session;
   private final ClusterClient cluster;
   private final int shard;
   private final Step step;
-  private final CompletableFuture<Queried> first;
-  private CompletableFuture<Reply> ahead;
+  private final ResultRoom.Share room;
+  private final CompletableFuture<Long> stamp;
+  private Supplier<CompletableFuture<Reply>> ahead;
+  private long currentBytes;
   private int pageNumber;
   private @Nullable NodeId openAt;
   private boolean closed;
 
-  Cursor(ShardSession session, int shard, Query query) {
+  /** Opens one of so many cursors of a query. */
+  Cursor(ShardSession session, int shard, Query query, int cursors) {
     this.session = session;
     this.cluster = session.cluster();
     this.shard = shard;
     this.step = query.step();
-    this.first = cluster.router().call(shard, query);
-    this.ahead = first.thenCompose(queried -> received(queried.reply()));
+    this.room = cluster.resultRoom().forCursor(cursors);
+    CompletableFuture<Queried> first =
+        cluster
+            .router()
+            .call(
+                shard,
+                new Query(step, query.statement().withPageBytes(room.pageBytes()), query.at()));
+    this.stamp = first.thenApply(Queried::stamp);
+    this.ahead = Suppliers.ofInstance(first.thenCompose(queried -> received(queried.reply())));
   }
 
   /** Waits for the first page, and returns a stamp that shows all that the query reads. */
   long stamp() {
-    return session.cancellation().await(first).stamp();
+    return session.cancellation().await(stamp);
   }
 
   /** Waits for the next page. */
   Page next() {
-    Page page = session.database().pageOf(shard, session.cancellation().await(ahead));
-    if (page.cursorAt() != null) {
+    room.give(currentBytes);
+    currentBytes = 0;
+    Page page = session.database().pageOf(shard, session.cancellation().await(ahead.get()));
+    currentBytes = counted(page);
+    NodeId replica = page.cursorAt();
+    if (replica != null) {
       session.cancellation().check();
-      ahead = fetch(page.cursorAt());
+      boolean waits = currentBytes > 2L * room.pageBytes() && cluster.resultRoom().isTight();
+      ahead =
+          waits ? Suppliers.memoize(() -> fetch(replica)) : Suppliers.ofInstance(fetch(replica));
     }
     return page;
   }
 
-  synchronized void close() {
+  void close() {
+    room.close();
+
+    closeAtShard();
+  }
+
+  /** A small whole result is not counted, so that large ones cannot shut it out. */
+  private static long counted(Page page) {
+    long bytes = page.weight();
+    return page.more() || bytes > SMALL_RESULT_BYTES ? bytes : 0;
+  }
+
+  private synchronized void closeAtShard() {
     closed = true;
     NodeId replica = openAt;
     if (replica != null) {
@@ -63,6 +96,10 @@ final class Cursor {
           .router()
           .callReplica(replica, shard, new CloseCursor(step.transaction(), step.number()));
     }
+  }
+
+  private synchronized boolean isClosed() {
+    return closed;
   }
 
   private CompletableFuture<Reply> fetch(NodeId replica) {
@@ -86,12 +123,15 @@ final class Cursor {
       }
       if (closed || replica == null) {
         // The shard keeps even the last page until it hears that it arrived.
-        close();
-        return CompletableFuture.completedFuture(reply);
+        closeAtShard();
       }
     }
+    if (!(reply instanceof Page page)) {
+      return CompletableFuture.completedFuture(reply);
+    }
+    room.take(counted(page));
     // A cancel may be meant for another statement, so only the reader heeds it, by closing.
-    return reply instanceof Page page && page.rows().isEmpty()
+    return replica != null && page.rows().isEmpty() && !isClosed()
         ? fetch(replica)
         : CompletableFuture.completedFuture(reply);
   }

@@ -68,7 +68,7 @@ public final class DatabaseClient {
           throw failed.row() < 0
               ? failed.error()
               : new RejectedRowException(failed.error(), shard, failed.row());
-      case Reply.Running _, Reply.Forgotten _ ->
+      case Reply.Running _, Reply.Forgotten _, Reply.Withheld _ ->
           throw new IllegalStateException("the statement has not finished: " + reply);
     };
   }

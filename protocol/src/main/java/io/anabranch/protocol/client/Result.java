@@ -7,11 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a statement gave. Close it, or its shards keep their snapshots. */
+/** What a statement gave. Close it, or its shards keep their snapshots and its rows their room. */
 public final class Result implements AutoCloseable {
   private final List<Rows> streams = new ArrayList<>();
   private final List<Bytes> moved = new ArrayList<>();
 
+  private ResultRoom.@Nullable Share room;
   private long count;
   private boolean misfits;
 
@@ -20,6 +21,13 @@ public final class Result implements AutoCloseable {
   static Result of(Plan plan, List<Page> pages) {
     var result = new Result();
     pages.forEach(page -> result.add(plan, page, null));
+    return result;
+  }
+
+  /** Returns a result that gives the room back when it is closed. */
+  static Result of(Plan plan, List<Page> pages, ResultRoom.Share room) {
+    Result result = of(plan, pages);
+    result.room = room;
     return result;
   }
 
@@ -60,5 +68,8 @@ public final class Result implements AutoCloseable {
   @Override
   public void close() {
     streams.forEach(Rows::close);
+    if (room != null) {
+      room.close();
+    }
   }
 }

@@ -201,7 +201,12 @@ public final class ShardSession {
     Transaction transaction = begin();
     try {
       Result result = transaction.execute(plan, shards, point);
-      transaction.commit();
+      try {
+        transaction.commit();
+      } catch (RuntimeException e) {
+        result.close();
+        throw e;
+      }
       return result;
     } finally {
       transaction.rollback();
@@ -315,9 +320,8 @@ public final class ShardSession {
                 point == null || (arguments.isEmpty() && !point.covers(shard))
                     ? null
                     : point.on(shard);
-            Cursor cursor =
-                new Cursor(
-                    this, shard, new Query(steps.apply(shard), statement(plan, arguments), at));
+            Query query = new Query(steps.apply(shard), statement(plan, arguments), at);
+            Cursor cursor = new Cursor(this, shard, query, shards.size());
             cursors.add(cursor);
             if (point != null && at != null && at.stamp() == ReadAt.NEWEST) {
               point.choose(cursor.stamp());

@@ -49,6 +49,10 @@ public final class Transaction {
   static final Duration UNDO_WAIT = Duration.ofSeconds(1);
 
   private static final int TRIES_AT_ONE_INSTANT = 3;
+
+  /** What a statement's shards may return together before room must be made for it. */
+  private static final int SMALL_RESULT_BYTES = 1 << 20;
+
   private static final String DATA_EXCEPTIONS = "22";
 
   /** A statement that has been sent. It must be awaited before the transaction is used again. */
@@ -204,6 +208,7 @@ public final class Transaction {
       if (result.count() == keys) {
         return result;
       }
+      result.close();
       rollbackTo(before);
     } catch (SqlException e) {
       if (!e.state().code().startsWith(DATA_EXCEPTIONS)) {
@@ -223,7 +228,8 @@ public final class Transaction {
     var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
     shards.forEach((shard, arguments) -> {
-      Statement statement = session.statement(plan, arguments, id);
+      Statement statement =
+          session.statement(plan, arguments.withPageBytes(SMALL_RESULT_BYTES / shards.size()), id);
       requests.put(
           shard,
           new Execute(
@@ -442,11 +448,13 @@ public final class Transaction {
       SortedMap<Integer, Execute> requests,
       Map<Integer, CompletableFuture<Answer>> calls) {
     var pages = new ArrayList<Page>(requests.size());
+    ResultRoom.Share room = cluster.resultRoom().forWrite();
     session.cancellation().watch(id, requests.keySet());
     try {
       long rows = 0;
       for (var entry : requests.entrySet()) {
-        Page page = awaitPage(plan, entry.getKey(), entry.getValue(), calls.get(entry.getKey()));
+        Page page =
+            awaitPage(plan, entry.getKey(), entry.getValue(), calls.get(entry.getKey()), room);
         pages.add(page);
         rows += page.count();
         if (plan.operation() instanceof Operation.Select select
@@ -456,21 +464,32 @@ public final class Transaction {
         }
       }
     } catch (RuntimeException e) {
+      room.close();
       rollbackTo(number - 1);
       throw e;
     } finally {
       session.cancellation().unwatch();
     }
-    return Result.of(plan, pages);
+    return Result.of(plan, pages, room);
   }
 
   private Page awaitPage(
-      Plan plan, int shard, Execute request, @Nullable CompletableFuture<Answer> sent) {
+      Plan plan,
+      int shard,
+      Execute request,
+      @Nullable CompletableFuture<Answer> sent,
+      ResultRoom.Share room) {
     session.cancellation().check();
     Answer answer = awaitAnswer(sent == null ? send(shard, request) : sent);
-    while (answer.reply() instanceof Reply.Running) {
+    Execute repeated = request;
+    while (answer.reply() instanceof Reply.Running || answer.reply() instanceof Reply.Withheld) {
       session.cancellation().check();
-      answer = awaitAnswer(send(shard, request));
+      if (answer.reply() instanceof Reply.Withheld(int bytes)) {
+        room.take(bytes);
+        repeated =
+            new Execute(request.step(), request.statement().withPageBytes(bytes), request.origin());
+      }
+      answer = awaitAnswer(send(shard, repeated));
     }
     cluster.saw(shard, answer.seen());
     Page page = session.database().pageOf(shard, answer.reply());

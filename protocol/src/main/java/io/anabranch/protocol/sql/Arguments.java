@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param rows encoded rows to insert
  * @param limit the most rows that a select returns from this shard
  * @param begun null unless a statement that locks rows has been elsewhere first
+ * @param pageBytes about how much a page of a query should hold, or the most that a statement which
+ *     locks may answer with
  */
 public record Arguments(
     Tuple parameters,
@@ -22,27 +24,38 @@ public record Arguments(
     List<KeyRange> ranges,
     List<Bytes> rows,
     long limit,
-    @Nullable Begun begun) {
+    @Nullable Begun begun,
+    int pageBytes) {
   public static final long NO_LIMIT = -1;
 
+  /** The size of a page while the gateway has memory to spare. */
+  public static final int PAGE_BYTES = 512 << 10;
+
   public Arguments begun(Begun earlier) {
-    return new Arguments(parameters, environment, keys, ranges, rows, limit, earlier);
+    return new Arguments(parameters, environment, keys, ranges, rows, limit, earlier, pageBytes);
   }
 
   public Arguments withKeys(List<Bytes> newKeys) {
-    return new Arguments(parameters, environment, newKeys, List.of(), rows, limit, begun);
+    return new Arguments(
+        parameters, environment, newKeys, List.of(), rows, limit, begun, pageBytes);
   }
 
   public Arguments withRanges(List<KeyRange> newRanges) {
-    return new Arguments(parameters, environment, List.of(), newRanges, rows, limit, begun);
+    return new Arguments(
+        parameters, environment, List.of(), newRanges, rows, limit, begun, pageBytes);
   }
 
   public Arguments withRows(List<Bytes> newRows) {
-    return new Arguments(parameters, environment, List.of(), List.of(), newRows, limit, begun);
+    return new Arguments(
+        parameters, environment, List.of(), List.of(), newRows, limit, begun, pageBytes);
   }
 
   public Arguments withLimit(long newLimit) {
-    return new Arguments(parameters, environment, keys, ranges, rows, newLimit, begun);
+    return new Arguments(parameters, environment, keys, ranges, rows, newLimit, begun, pageBytes);
+  }
+
+  public Arguments withPageBytes(int bytes) {
+    return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes);
   }
 
   /** Returns whether it names no key, range or row. */

@@ -68,6 +68,7 @@ public final class Plan {
         List.of(KeyRange.ALL),
         List.of(),
         Arguments.NO_LIMIT,
-        null);
+        null,
+        Arguments.PAGE_BYTES);
   }
 }

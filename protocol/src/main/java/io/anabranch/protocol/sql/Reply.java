@@ -27,6 +27,18 @@ public sealed interface Reply {
     public boolean more() {
       return cursorAt != null;
     }
+
+    /** Returns about how much heap it takes. */
+    public long weight() {
+      long bytes = 0;
+      for (Tuple row : rows) {
+        bytes += row.weight();
+      }
+      for (Bytes row : moved) {
+        bytes += new Tuple(row).weight();
+      }
+      return bytes;
+    }
   }
 
   /**
@@ -58,6 +70,10 @@ public sealed interface Reply {
   /** The statement is still running. Sending it again goes on waiting for it. */
   @WireTag(0x00f777)
   record Running() implements Reply {}
+
+  /** The statement's page is larger than was allowed. Sending it again, allowing this, gets it. */
+  @WireTag(0x7b31e4)
+  record Withheld(int bytes) implements Reply {}
 
   /** The shard has forgotten outcomes that are newer than the request, and so did nothing. */
   @WireTag(0xd59ede)

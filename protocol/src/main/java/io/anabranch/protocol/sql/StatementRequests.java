@@ -131,6 +131,11 @@ public final class StatementRequests {
       Arguments arguments,
       @Nullable Duration lockTimeout,
       List<TransactionId> siblings) {
+    public Statement withPageBytes(int bytes) {
+      return new Statement(
+          database, schemaVersion, plan, arguments.withPageBytes(bytes), lockTimeout, siblings);
+    }
+
     /** Returns a copy that fails with 55P03 where this one would wait for a lock. */
     public Statement impatient() {
       return new Statement(database, schemaVersion, plan, arguments, Duration.ZERO, siblings);
@@ -163,7 +168,21 @@ public final class StatementRequests {
       long position,
       boolean large,
       boolean ahead,
-      Seen seen) {}
+      Seen seen) {
+    /** Returns it as it is, or without a page that the gateway has not made room for. */
+    public Answer within(int pageBytes) {
+      return reply instanceof Reply.Page page && page.weight() > pageBytes
+          ? new Answer(
+              new Reply.Withheld(Math.toIntExact(page.weight())),
+              token,
+              lockWaitNanos,
+              position,
+              large,
+              ahead,
+              seen)
+          : this;
+    }
+  }
 
   /**
    * Reads without locks, from one snapshot.

@@ -121,7 +121,8 @@ public final class Statements {
                                 cuts.seen()));
                   }));
     }
-    return attach(transaction);
+    int pageBytes = request.statement().arguments().pageBytes();
+    return attach(transaction).thenApply(answer -> answer.within(pageBytes));
   }
 
   public CompletableFuture<Done> rewind(StatementRequests.Rewind request) {

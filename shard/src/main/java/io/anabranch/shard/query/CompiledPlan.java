@@ -6,6 +6,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
@@ -160,14 +161,16 @@ public final class CompiledPlan {
   }
 
   public Frame frame(Arguments arguments) {
-    return new Frame(layout, parameters(arguments), arguments.environment());
+    return new Frame(layout, parameters(arguments), arguments.environment())
+        .counting(Steps.boundedForEachRow());
   }
 
   /** Returns a frame for ON CONFLICT, in which the proposed row follows the parameters. */
   public Frame frame(Arguments arguments, Bytes proposedRow) {
     var parameters = new ArrayList<>(parameters(arguments));
     parameters.addAll(codec.decode(proposedRow));
-    return new Frame(layout, parameters, arguments.environment());
+    return new Frame(layout, parameters, arguments.environment())
+        .counting(Steps.boundedForEachRow());
   }
 
   /** Returns whether the frame's row passes the filter, or the condition of ON CONFLICT. */

@@ -2,21 +2,36 @@ package io.anabranch.shard.query;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
+import java.util.Map;
 import java.util.Objects;
 
 /** Compiles plans and tables' rules, and keeps the recent ones. It is for one thread. */
 public final class Compiler {
   private static final int PLAN_BYTES_CACHED = 2 << 20;
   private static final int TABLES_CACHED = 2048;
+  private static final int LARGE_PLAN_BYTES = 64 << 10;
+
+  /**
+   * A statement goes to many shards of a node at once, and its compiled plan is ten times its
+   * bytes. So they share one copy of a large one, by its hash, for as long as any of them uses it.
+   */
+  private static final Map<HashCode, Plan.Definition> LARGE_DEFINITIONS =
+      CacheBuilder.newBuilder().weakValues().<HashCode, Plan.Definition>build().asMap();
+
+  private static final Map<LargeKey, CompiledPlan> LARGE_PLANS =
+      CacheBuilder.newBuilder().weakValues().<LargeKey, CompiledPlan>build().asMap();
 
   /** A plan, which is compiled unless it concerns no table. */
   public sealed interface Compiled {}
@@ -28,6 +43,8 @@ public final class Compiler {
   public record Advisory(Operation.Advisory operation) implements Compiled {}
 
   private record PlanKey(DatabaseId database, long schemaVersion, Bytes plan) {}
+
+  private record LargeKey(HashCode plan, Table table) {}
 
   private record TableKey(DatabaseId database, long schemaVersion, TableId table) {}
 
@@ -44,7 +61,7 @@ public final class Compiler {
     var key = new PlanKey(database, schema.version(), plan);
     Compiled compiled = plans.getIfPresent(key);
     if (compiled == null) {
-      compiled = compile(database, schema, Wire.decode(Plan.Definition.class, plan));
+      compiled = compileAnew(database, schema, plan);
       plans.put(key, compiled);
     }
     return compiled;
@@ -68,12 +85,24 @@ public final class Compiler {
     return rules;
   }
 
-  private Compiled compile(DatabaseId database, Schema schema, Plan.Definition definition) {
+  private Compiled compileAnew(DatabaseId database, Schema schema, Bytes plan) {
+    HashCode hash =
+        plan.length() < LARGE_PLAN_BYTES ? null : Hashing.sha256().hashBytes(plan.array());
+    Plan.Definition definition =
+        hash == null
+            ? Wire.decode(Plan.Definition.class, plan)
+            : LARGE_DEFINITIONS.computeIfAbsent(
+                hash, _ -> Wire.decode(Plan.Definition.class, plan));
     if (definition.operation() instanceof Operation.Advisory advisory) {
       return new Advisory(advisory);
     }
     TableRules rules =
         rules(database, schema, Objects.requireNonNull(definition.operation().table()));
-    return new OnTable(new CompiledPlan(definition, rules), rules);
+    return new OnTable(
+        hash == null
+            ? new CompiledPlan(definition, rules)
+            : LARGE_PLANS.computeIfAbsent(
+                new LargeKey(hash, rules.table()), _ -> new CompiledPlan(definition, rules)),
+        rules);
   }
 }

@@ -24,10 +24,12 @@ final class GroupingSink implements Sink {
   private final List<Aggregate> aggregates;
   private final KeyCodec groupCodec;
   private final boolean growing;
+  private final int pageBytes;
   private final Map<Bytes, Group> groups = new LinkedHashMap<>();
   private long bytes;
 
-  GroupingSink(CompiledPlan plan, Operation.Summarize summary) {
+  GroupingSink(CompiledPlan plan, Operation.Summarize summary, int pageBytes) {
+    this.pageBytes = pageBytes;
     this.plan = plan;
     this.aggregates = summary.aggregates();
     this.groupCodec = KeyCodec.forTypes(summary.groups().stream().map(Expr::type).toList());
@@ -57,7 +59,7 @@ final class GroupingSink implements Sink {
 
   @Override
   public boolean full() {
-    return bytes >= 4L * Scan.PAGE_BYTES;
+    return bytes >= 4L * pageBytes;
   }
 
   @Override

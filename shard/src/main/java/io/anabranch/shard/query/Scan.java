@@ -18,7 +18,6 @@ import java.util.function.LongSupplier;
  * turns and can be cancelled. It is for one thread at a time.
  */
 public final class Scan implements AutoCloseable {
-  static final int PAGE_BYTES = 512 << 10;
 
   /** A statement with a limit may need few candidates, so it asks for few at a time. */
   private static final int FEW_CANDIDATES_BYTES = 4 << 10;
@@ -67,7 +66,8 @@ public final class Scan implements AutoCloseable {
     long start = nanos.getAsLong();
     long scanned = 0;
     for (int count = 1; !ended && scanned < SLICE_BYTES && !sink.full(); count++) {
-      if (count % ROWS_PER_CLOCK_READ == 0 && nanos.getAsLong() - start > SLICE_NANOS) {
+      if ((count % ROWS_PER_CLOCK_READ == 0 || (count > 1 && frame.wasCostly()))
+          && nanos.getAsLong() - start > SLICE_NANOS) {
         break;
       }
       Bytes row = rows.next();
@@ -104,7 +104,7 @@ public final class Scan implements AutoCloseable {
 
   private static Sink sink(CompiledPlan plan, Arguments arguments, MemoryAccount memory) {
     if (plan.operation() instanceof Operation.Summarize summary) {
-      return new GroupingSink(plan, summary);
+      return new GroupingSink(plan, summary, arguments.pageBytes());
     }
     boolean locks = plan.operation().locks();
     boolean limited = arguments.limit() != Arguments.NO_LIMIT;
@@ -112,8 +112,11 @@ public final class Scan implements AutoCloseable {
     BiFunction<Frame, Bytes, Tuple> result =
         locks ? (frame, row) -> Candidate.encode(plan, row) : (frame, row) -> plan.output(frame);
     if (plan.operation() instanceof Operation.Select select && !select.order().isEmpty()) {
-      return new SortingSink(plan, select.order(), result, wanted, memory);
+      return new SortingSink(plan, select.order(), result, wanted, arguments.pageBytes(), memory);
     }
-    return new StreamingSink(result, wanted, limited && locks ? FEW_CANDIDATES_BYTES : PAGE_BYTES);
+    return new StreamingSink(
+        result,
+        wanted,
+        !locks ? arguments.pageBytes() : limited ? FEW_CANDIDATES_BYTES : Arguments.PAGE_BYTES);
   }
 }

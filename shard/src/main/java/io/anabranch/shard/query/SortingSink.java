@@ -29,6 +29,7 @@ final class SortingSink implements Sink {
   private final KeyCodec order;
   private final BiFunction<Frame, Bytes, Tuple> result;
   private final long wanted;
+  private final int pageBytes;
   private final MemoryAccount memory;
   private final PriorityQueue<Ranked> lastFirst =
       new PriorityQueue<>(Comparator.comparing(Ranked::key).reversed());
@@ -39,7 +40,9 @@ final class SortingSink implements Sink {
       List<Index.Part> order,
       BiFunction<Frame, Bytes, Tuple> result,
       long wanted,
+      int pageBytes,
       MemoryAccount memory) {
+    this.pageBytes = pageBytes;
     this.plan = plan;
     this.order = KeyCodec.forIndex(order);
     this.result = result;
@@ -80,9 +83,7 @@ final class SortingSink implements Sink {
       sorted.push(lastFirst.remove().result());
     }
     var page = new ArrayList<Tuple>();
-    for (long bytes = 0;
-        bytes < Scan.PAGE_BYTES && !sorted.isEmpty();
-        bytes += page.getLast().weight()) {
+    for (long bytes = 0; bytes < pageBytes && !sorted.isEmpty(); bytes += page.getLast().weight()) {
       page.add(sorted.pop());
     }
     return page;

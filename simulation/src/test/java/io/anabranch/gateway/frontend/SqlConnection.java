@@ -21,7 +21,7 @@ import java.util.List;
  * Conversation}.
  */
 public final class SqlConnection {
-  private static final MessageRoom ROOM = new MessageRoom(64 << 20, Duration.ZERO);
+  private static final MessageRoom ROOM = new MessageRoom(64 << 20, Duration.ZERO, () -> 0);
 
   /** An error that the gateway sent. */
   public static final class Failure extends RuntimeException {
@@ -46,7 +46,7 @@ public final class SqlConnection {
         new Conversation(
             session,
             new StatementCache(),
-            new MessageReader(InputStream.nullInputStream(), ROOM),
+            new MessageReader(InputStream.nullInputStream(), ROOM, () -> {}),
             output);
   }
 
@@ -77,7 +77,7 @@ public final class SqlConnection {
     output.flush();
     var bytes = new ByteArrayInputStream(sent.toByteArray());
     sent.reset();
-    return new MessageReader(bytes, ROOM);
+    return new MessageReader(bytes, ROOM, () -> {});
   }
 
   private static List<String> row(Message message) {

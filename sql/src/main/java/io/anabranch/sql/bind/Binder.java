@@ -78,7 +78,11 @@ public final class Binder {
 
   /** Binds the argument of a clause that needs one type, such as LIMIT. */
   public Expr bindAs(Term term, Type type, String clause) {
-    Expr value = bindOpen(term);
+    return convert(bindOpen(term), type, clause);
+  }
+
+  /** Gives the type that a clause needs to what {@link #bindOpen} has bound. */
+  public Expr convert(Expr value, Type type, String clause) {
     if (!Typing.canAssign(value.type(), type)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,

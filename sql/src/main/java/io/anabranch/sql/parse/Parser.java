@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -42,7 +43,14 @@ public final class Parser {
 
   /** Parses statements separated by semicolons. Empty ones are left out. */
   public static List<Parsed> parse(String sql) {
-    Tokens in = new Tokens(sql);
+    return parse(sql, _ -> {});
+  }
+
+  /**
+   * Parses statements, and keeps telling how many tokens it has read to one who may refuse more.
+   */
+  public static List<Parsed> parse(String sql, LongConsumer growth) {
+    Tokens in = new Tokens(sql, growth);
     List<Parsed> statements = new ArrayList<>();
     while (!in.at(Token.Kind.END)) {
       if (!in.accept(";")) {

@@ -8,6 +8,7 @@ import io.anabranch.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** The parsers' place in the text, and the limits on what one text may hold. */
@@ -18,6 +19,7 @@ final class Tokens {
 
   private final String sql;
   private final Lexer lexer;
+  private final LongConsumer growth;
   private final List<Token> ahead = new ArrayList<>();
   private int lastEnd;
   private long size;
@@ -25,10 +27,15 @@ final class Tokens {
   private int parameterCount;
 
   Tokens(String sql) {
+    this(sql, _ -> {});
+  }
+
+  Tokens(String sql, LongConsumer growth) {
     if (sql.length() > Parser.MAX_LENGTH) {
       throw tooLarge(Parser.MAX_LENGTH + " characters");
     }
     this.sql = sql;
+    this.growth = growth;
     this.lexer = new Lexer(sql);
   }
 
@@ -230,15 +237,17 @@ final class Tokens {
     if (size > Parser.MAX_TOKENS) {
       throw tooLarge(Parser.MAX_TOKENS + " tokens");
     }
+    growth.accept(size);
   }
 
   /** Reads one whole statement. */
   Parsed statement(Supplier<Statement> reader) {
     int start = peek().start();
     parameterCount = 0;
+    long sizeBefore = size;
     Statement statement = reader.get();
     require(atStatementEnd());
-    return new Parsed(statement, sql.substring(start, lastEnd), parameterCount);
+    return new Parsed(statement, sql.substring(start, lastEnd), parameterCount, size - sizeBefore);
   }
 
   SqlException unexpected() {

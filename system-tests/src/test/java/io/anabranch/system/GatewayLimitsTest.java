@@ -1,0 +1,141 @@
+package io.anabranch.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Statements that are small to send and large to run. No other session may notice them. */
+class GatewayLimitsTest {
+  private static final String PRODUCTION = TestCluster.PRODUCTION;
+  private static final int ROWS = 20_000;
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(8, 1);
+  @AutoClose private static Connection bystander;
+
+  @BeforeAll
+  static void start() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE t (id int PRIMARY KEY, n int)",
+        "CREATE TABLE pairs (tenant int, a int, b int, PRIMARY KEY (tenant, a, b))",
+        "INSERT INTO t SELECT i, 0 FROM generate_series(1, " + ROWS + ") i",
+        "INSERT INTO pairs VALUES (1, 2, 2), (1, 2, 3), (5000, 2, 2)");
+    bystander = cluster.connect(PRODUCTION);
+  }
+
+  @AfterEach
+  void theGatewayLives() throws SQLException {
+    assertThat(bystander.isValid(60)).isTrue();
+  }
+
+  @Test
+  void aWriteThatReturnsMoreThanTheGatewayHoldsChangesNothingAndFreesItsRoom() throws SQLException {
+    for (int round = 0; round < 2; round++) {
+      assertThat(outcome("UPDATE t SET n = 1 RETURNING repeat('x', 15000)"))
+          .containsExactly("53200");
+      assertThat(outcome("SELECT sum(n) FROM t")).containsExactly("0");
+      assertThat(outcome("UPDATE t SET n = 0 RETURNING id, repeat('x', 4000)")).hasSize(ROWS);
+    }
+  }
+
+  @Test
+  void manyOpenQueriesAllGetTheirRows() throws SQLException {
+    List<Connection> readers = new ArrayList<>();
+    List<ResultSet> results = new ArrayList<>();
+    try {
+      for (int i = 0; i < 80; i++) {
+        readers.add(cluster.connect(PRODUCTION));
+        readers.getLast().setAutoCommit(false);
+        Statement statement = readers.getLast().createStatement();
+        statement.setFetchSize(100);
+        results.add(statement.executeQuery("SELECT repeat('x', 1000) FROM t"));
+      }
+      for (ResultSet result : List.of(results.getFirst(), results.getLast())) {
+        int count = 0;
+        while (result.next()) {
+          count++;
+        }
+        assertThat(count).isEqualTo(ROWS);
+      }
+    } finally {
+      for (Connection reader : readers) {
+        reader.close();
+      }
+    }
+  }
+
+  @Test
+  void aSortOfJsonbSpills() throws SQLException {
+    String document = "'[" + list(150, _ -> "{\"x\":1}") + "]'::jsonb";
+    assertThat(outcome("SELECT id, " + document + " FROM t ORDER BY id % 1000")).hasSize(ROWS);
+  }
+
+  @Test
+  void listsThatMultiplyAreFiltered() throws SQLException {
+    assertThat(
+            outcome(
+                "SELECT count(*) FROM pairs WHERE tenant IN (%s) AND (a, b) IN (%s)"
+                    .formatted(
+                        list(4000, String::valueOf), list(4000, n -> "(" + n + "," + n + ")"))))
+        .containsExactly("1");
+  }
+
+  @Test
+  void aListIsChargedByItsTokens() throws SQLException {
+    String query = "SELECT count(*) FROM t WHERE id IN (%s)";
+    assertThat(outcome(query.formatted(list(499_000, String::valueOf)))).containsExactly("53200");
+    assertThat(outcome(query.formatted(list(300_000, n -> "" + (n + ROWS))))).containsExactly("1");
+  }
+
+  @Test
+  void nestingDoesNotDoubleAtEachLevel() throws SQLException {
+    assertThat(outcome("SELECT " + "(VALUES (".repeat(25) + "1" + "))".repeat(25)))
+        .containsExactly("1");
+  }
+
+  @Test
+  void slowExpressionsEnd() throws SQLException {
+    String slow = "0 IN (" + list(100, n -> "length(repeat('a', 16000000 - " + n + "))") + ")";
+    String endless = "0 IN (" + list(20_000, _ -> "length(upper(repeat('a', 8000000)))") + ")";
+    assertThat(outcome("SET statement_timeout = '200ms'", "SELECT " + endless))
+        .containsExactly("57014");
+    assertThat(outcome("UPDATE t SET n = (" + slow + ")::int WHERE id = 1"))
+        .containsExactly("54000");
+  }
+
+  private static String list(int count, IntFunction<String> item) {
+    return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(","));
+  }
+
+  /** Returns the first column of the last statement's rows, or the code of an error. */
+  private static List<String> outcome(String... statements) throws SQLException {
+    try (Connection connection = cluster.connect(PRODUCTION);
+        Statement statement = connection.createStatement()) {
+      List<String> values = new ArrayList<>();
+      try {
+        for (String sql : statements) {
+          statement.execute(sql);
+        }
+        for (ResultSet rows = statement.getResultSet(); rows != null && rows.next(); ) {
+          values.add(rows.getString(1));
+        }
+      } catch (SQLException e) {
+        values.add(e.getSQLState());
+      }
+      return values;
+    }
+  }
+}
