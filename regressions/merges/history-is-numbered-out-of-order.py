@@ -5,7 +5,7 @@ gateway has its own block of serial values.
 Right: the history's ids follow the order of the migrations. TypeORM's `migration:revert` undoes the row with the highest id.
 In the control one person records all three.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -5,7 +5,7 @@ merged and recorded. A third branch rolls the last batch back, and is merged.
 Right: the history names 002_cents once, and the rollback gives the old price back. The control leaves the first branch out.
 `latest` and `rollback` do what `knex migrate:latest` and `knex migrate:rollback` do.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

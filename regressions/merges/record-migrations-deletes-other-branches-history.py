@@ -6,7 +6,7 @@ The second has a test row that breaks the first one's new check, so its merge "c
 schema". Its history table is then still its own, and is not fed from production's. Its migrations are recorded.
 Right: production lists both migrations, or record-migrations refuses. The control leaves the test row out.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -5,7 +5,7 @@ Trigger: a migration adds a column and fills it with an UPDATE. `merge request` 
 Right: the migration is recorded, or some step fails or says that the history is lost.
 The control takes the refusal's other way out, --without-rows.
 
-Status: open
+Status: fixed
 """
 
 import json

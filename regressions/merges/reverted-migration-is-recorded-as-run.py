@@ -5,7 +5,7 @@ history, and the branch is rebased. The tool then runs on the branch again, with
 Right: production's history lists a migration only if its schema has it; or record-migrations refuses.
 The control leaves the revert out. `migrate` does what Knex, Django, Sequelize and the others do.
 
-Status: open
+Status: fixed
 """
 
 from lib import Bug, CONTROL, Cluster, run

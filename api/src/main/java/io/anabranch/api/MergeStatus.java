@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param owner who created the branch
  * @param authors who created, edited or requested it, and so may not approve it
  * @param ownRows the rows written on the branch, which stay behind
- * @param migrationTables those of their tables that hold a migration tool's history
+ * @param migrationTables the tables in which the branch wrote a migration tool's history
  * @param misfits until the merge is applied, the rows of production that would block it
  * @param stalled why it makes no progress, such as a shard that is down
  * @param secondsLeft until the slowest shard has built and verified; null while it shows no
@@ -51,6 +51,13 @@ public record MergeStatus(
     @Nullable Double secondsLeft,
     @Nullable SlowestShard slowestShard,
     @Nullable String revertibleUntil) {
+  /** Returns the migration tables whose own rows a reset has discarded. */
+  public List<String> lostHistory() {
+    return migrationTables.stream()
+        .filter(table -> ownRows.stream().noneMatch(rows -> rows.table().equals(table)))
+        .toList();
+  }
+
   /** The states of a merge. */
   public enum State {
     @WireTag(0x0fc164)

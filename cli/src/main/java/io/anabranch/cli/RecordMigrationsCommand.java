@@ -2,11 +2,13 @@ package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
+import io.anabranch.api.BranchList;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.cli.migrations.HistoryCopy;
+import io.anabranch.cli.migrations.Reverts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Bring production's history of migrations up to date with a merged branch's, so that they do not run again.",
       "It logs in to both as you, so it needs the roles application and developer. It can be repeated."
-          + " Exits 3 if the branch has unmerged edits."
+          + " Exits 3 if the branch has unmerged edits, or a revert or a reset has made its history unsure."
     })
 final class RecordMigrationsCommand extends Subcommand implements Runnable {
   record Recorded(String branch, List<String> tables, List<String> statements, boolean applied) {}
@@ -43,13 +45,15 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
   public void run() {
     ApiClient client = tool.client();
     String productionUrl = client.url("production").url();
-    requireMerged(client);
+    Diff diff = requireMerged(client);
     try (Connection production = connect(productionUrl);
         Connection source = connect(client.url(branch).url())) {
-      var copy = new HistoryCopy(production, source);
-      HistoryCopy.Plan plan = copy.plan(tables, () -> client.waitForBranch(branch));
+      var copy = new HistoryCopy(production, source, tables, () -> client.waitForBranch(branch));
+      HistoryCopy.Plan plan = copy.plan(diff);
       // A migration may have begun on the branch while its history was read.
       requireMerged(client);
+      requireNoReset(client, plan);
+      requireNoRevert(client, plan);
       if (!dryRun) {
         copy.run(plan);
       }
@@ -63,20 +67,59 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     }
   }
 
-  private void requireMerged(ApiClient client) {
+  private Diff requireMerged(ApiClient client) {
     Diff diff = client.diff(branch);
     if (!diff.changes().isEmpty() || !diff.conflicts().isEmpty()) {
       throw new ApiException(
           Problem.Kind.REFUSED,
           "branch " + branch + " has unmerged edits; run: anabranch merge request " + branch);
     }
-    if (client.branches().branches().stream()
-        .anyMatch(listed ->
-            listed.name().equals(branch) && listed.merge() == MergeStatus.State.REVERTED)) {
+    if (listing(client).merge() == MergeStatus.State.REVERTED) {
       throw new ApiException(
           Problem.Kind.REFUSED,
           "the merge of " + branch + " was reverted, so production lacks its migrations");
     }
+    return diff;
+  }
+
+  private void requireNoReset(ApiClient client, HistoryCopy.Plan plan) {
+    if (listing(client).merge() == null) {
+      return;
+    }
+    List<String> lost = new ArrayList<>(client.mergeStatus(branch).lostHistory());
+    lost.retainAll(plan.tables());
+    if (!lost.isEmpty()) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          "a reset of %s discarded its history in %s; mark its migrations as run in production, with your tool or by hand"
+              .formatted(branch, String.join(", ", lost)));
+    }
+  }
+
+  /** Nothing tells which rows of a history go with which merge, so a person has to choose. */
+  private void requireNoRevert(ApiClient client, HistoryCopy.Plan plan) {
+    if (plan.statements().isEmpty()) {
+      return;
+    }
+    Reverts.affecting(listing(client), client.merges())
+        .ifPresent(reverted -> {
+          throw new ApiException(
+              Problem.Kind.REFUSED,
+              "merge %d of %s was reverted, so the history of %s may list migrations that production lacks. Run on production those of these statements that still hold:\n%s;"
+                  .formatted(
+                      reverted.id(),
+                      reverted.branch(),
+                      branch,
+                      String.join(";\n", plan.statements())));
+        });
+  }
+
+  private BranchList.Entry listing(ApiClient client) {
+    return client.branches().branches().stream()
+        .filter(listed -> listed.name().equals(branch))
+        .findFirst()
+        .orElseThrow(
+            () -> new ApiException(Problem.Kind.NOT_FOUND, "branch " + branch + " was dropped"));
   }
 
   private Connection connect(String url) throws SQLException {

@@ -160,7 +160,7 @@ final class Reports {
         ? ""
         : "\nIf record-migrations has run, delete this branch's migrations from production's "
             + Words.plain(String.join(", ", merge.migrationTables()))
-            + ".";
+            + ". To try them again, use a new branch.";
   }
 
   static String outlook(MergeStatus.SlowestShard slowest, @Nullable Double secondsLeft) {

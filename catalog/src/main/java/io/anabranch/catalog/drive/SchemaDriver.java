@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.api.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -131,10 +132,27 @@ final class SchemaDriver implements SwitchDriver.Owner {
   void reset() {
     run(() -> {
       Branch.Definition now = term.state().branch(database).definition();
+      if (!now.edits().isEmpty()) {
+        noteHistory();
+      }
       plan(
           SwitchPlan.reset(now.version(), new SwitchPlan.Anchor(now.baseVersion(), now.edits())),
           List.of());
     });
+  }
+
+  /** A reset keeps a migration's edits and discards its record, which the merge must tell of. */
+  private void noteHistory() {
+    List<String> tables =
+        Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet().stream()
+            .filter(MigrationTables::isKnown)
+            .toList();
+    if (!tables.isEmpty()) {
+      term.update(draft -> {
+        Branch branch = draft.state().branch(database);
+        draft.put(branch.with(branch.definition().withResetHistory(tables)));
+      });
+    }
   }
 
   void adopt(Task.Adopt merged) {

@@ -232,8 +232,9 @@ final class MergeReports {
         branch.created().user(),
         MergeCommands.authors(branch, merge),
         rows.own(),
-        rows.own().stream()
-            .map(MergeStatus.OwnRows::table)
+        Stream.concat(
+                rows.own().stream().map(MergeStatus.OwnRows::table),
+                rows.tablesWithLostHistory().stream())
             .filter(MigrationTables::isKnown)
             .toList(),
         merge.isUnderReview()
@@ -269,6 +270,11 @@ final class MergeReports {
       warnings.add("The branch cluster did not answer, so the branch's rows were not looked at.");
     } else {
       warnings.addAll(rows.backfills());
+      rows.tablesWithLostHistory()
+          .forEach(table ->
+              warnings.add(
+                  "A reset discarded the branch's migration history in %s, so it cannot be recorded, and the migrations would run again. Run them on a new branch, or mark them as run on this one."
+                      .formatted(table)));
       if (rows.misfitCount() > 0 && merge.isUnderReview()) {
         warnings.add(
             "Production holds misfits (%d). The merge will block until they are fixed or deleted."
@@ -280,7 +286,7 @@ final class MergeReports {
       warnings.add(
           "production is merged, but the branch could not take its schema ("
               + adoption.failure().message()
-              + "); fix or reset the branch's rows, then rebase it");
+              + "); record its migrations, fix or reset its rows, then rebase it");
     }
     return warnings;
   }

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.service;
 
 import io.anabranch.api.MergeStatus;
+import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Waiver;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -66,10 +67,14 @@ final class Reviewer {
       needed.add(Waiver.WITHOUT_ROWS);
       lines.add("branch " + branch.name() + " ran a backfill, and a merge carries no rows");
       lines.addAll(rows.backfills());
+      // A reset would discard the record of the migration together with its backfill.
+      boolean hasHistory =
+          rows.own().stream().map(MergeStatus.OwnRows::table).anyMatch(MigrationTables::isKnown);
       lines.add(
-          "Put the USING in the UPDATE's place, and run the migration on a new branch; or discard"
-              + " the branch's rows with: anabranch branch reset "
-              + branch.name()
+          "Put the USING in the UPDATE's place, and run the migration on a new branch"
+              + (hasHistory
+                  ? ""
+                  : "; or discard the branch's rows with: anabranch branch reset " + branch.name())
               + "; or merge without those values: anabranch merge request "
               + branch.name()
               + " --without-rows");
@@ -143,6 +148,8 @@ final class Reviewer {
             ? shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, change))
             : List.of();
     Map<String, Long> own = Summary.rowsByTable(summaries);
+    List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
+    lostHistory.removeAll(own.keySet());
     return new Review.Rows(
         own.entrySet().stream()
             .map(table -> new MergeStatus.OwnRows(table.getKey(), table.getValue()))
@@ -154,7 +161,8 @@ final class Reviewer {
             .limit(NAMED_BACKFILLS)
             .toList(),
         misfits.stream().mapToLong(Misfit.Listing::count).sum(),
-        Failure.ShardMisfit.first(misfits, NAMED_MISFITS));
+        Failure.ShardMisfit.first(misfits, NAMED_MISFITS),
+        lostHistory.isEmpty() ? null : lostHistory);
   }
 
   private static String describe(Backfill backfill) {

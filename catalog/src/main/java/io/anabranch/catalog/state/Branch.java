@@ -49,17 +49,26 @@ public record Branch(
    * @param version of the branch's own schema
    * @param revision counts DDL, and not rebases, so that an approval outlives other merges
    * @param editors who wrote the edits, none of whom may approve them
+   * @param resetHistory the migration tools' tables whose own rows a reset discarded while the
+   *     edits stayed; null if there are none
    */
   public record Definition(
-      long baseVersion, SchemaChange edits, long version, long revision, Set<String> editors) {
+      long baseVersion,
+      SchemaChange edits,
+      long version,
+      long revision,
+      Set<String> editors,
+      @Nullable List<String> resetHistory) {
     public static Definition unedited(long productionVersion) {
-      return new Definition(productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of());
+      return new Definition(
+          productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null);
     }
 
     public Definition edited(SchemaChange allEdits, String editor) {
       Set<String> allEditors = new TreeSet<>(editors);
       allEditors.add(editor);
-      return new Definition(baseVersion, allEdits, version + 1, revision + 1, allEditors);
+      return new Definition(
+          baseVersion, allEdits, version + 1, revision + 1, allEditors, resetHistory);
     }
 
     public Definition rebased(SwitchPlan.Anchor anchor) {
@@ -68,7 +77,18 @@ public record Branch(
           anchor.edits(),
           version + 1,
           revision,
-          anchor.edits().isEmpty() ? Set.of() : editors);
+          anchor.edits().isEmpty() ? Set.of() : editors,
+          anchor.edits().isEmpty() ? null : resetHistory);
+    }
+
+    public Definition withResetHistory(List<String> tables) {
+      Set<String> all = new TreeSet<>(tables);
+      all.addAll(historyThatWasReset());
+      return new Definition(baseVersion, edits, version, revision, editors, List.copyOf(all));
+    }
+
+    public List<String> historyThatWasReset() {
+      return resetHistory == null ? List.of() : resetHistory;
     }
   }
 

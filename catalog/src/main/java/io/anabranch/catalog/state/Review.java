@@ -21,13 +21,20 @@ public record Review(Set<Waiver> waived, List<String> repeats, @Nullable Rows ro
    *
    * @param backfills a sentence for each
    * @param misfits the first of them
+   * @param lostHistory the migration tools' tables that have had no own rows since a reset; null if
+   *     there are none
    */
   public record Rows(
       List<MergeStatus.OwnRows> own,
       List<String> backfills,
       long misfitCount,
-      List<Failure.ShardMisfit> misfits) {
-    public static final Rows NONE = new Rows(List.of(), List.of(), 0, List.of());
+      List<Failure.ShardMisfit> misfits,
+      @Nullable List<String> lostHistory) {
+    public static final Rows NONE = new Rows(List.of(), List.of(), 0, List.of(), null);
+
+    public List<String> tablesWithLostHistory() {
+      return lostHistory == null ? List.of() : lostHistory;
+    }
   }
 
   public Review with(Rows newer) {

@@ -1,6 +1,7 @@
 package io.anabranch.cli.migrations;
 
 import io.anabranch.api.ApiException;
+import io.anabranch.api.Diff;
 import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Problem;
 import java.sql.Connection;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -25,46 +27,90 @@ public final class HistoryCopy {
 
   private final Connection production;
   private final Connection branch;
+  private final Runnable catchUp;
+  private final Map<String, HistoryTable> tables;
 
-  public HistoryCopy(Connection production, Connection branch) {
+  /**
+   * Finds the tables of the usual tools, and those that are named.
+   *
+   * @param catchUp waits until the branch has all that production has
+   */
+  public HistoryCopy(Connection production, Connection branch, List<String> named, Runnable catchUp)
+      throws SQLException {
     this.production = production;
     this.branch = branch;
+    this.catchUp = catchUp;
+    this.tables = tables(named);
   }
 
   /**
-   * Compares the tables, and leaves a transaction open on production for {@link #run}.
+   * Compares the tables, and leaves a transaction open on production for {@link #run}. A row that
+   * the branch lacks was deleted there only if its table is fed and has caught up.
    *
-   * @param named tables to compare besides those of the usual tools
-   * @param catchUp waits until the branch has all that production has. Only then does a row that
-   *     the branch lacks mean that it was deleted there.
+   * @param diff the branch's, which tells the tables that share only their name with production's
    */
-  public Plan plan(List<String> named, Runnable catchUp) throws SQLException {
-    Map<String, HistoryTable> tables = tables(named);
-    production.setAutoCommit(false);
-    try (Statement lock = production.createStatement()) {
-      lock.execute("SET LOCAL lock_timeout = '1min'; SELECT pg_advisory_xact_lock(" + LOCK + ")");
-    }
-    Map<HistoryTable, List<HistoryTable.Row>> recorded = new LinkedHashMap<>();
-    for (HistoryTable table : tables.values()) {
-      recorded.put(table, table.read(production));
-    }
-    catchUp.run();
+  public Plan plan(Diff diff) throws SQLException {
+    lock();
+    Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
     List<String> statements = new ArrayList<>();
-    for (var table : recorded.entrySet()) {
-      statements.addAll(table.getKey().statements(table.getValue(), table.getKey().read(branch)));
+    for (var entry : tables.entrySet()) {
+      HistoryTable table = entry.getValue();
+      List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
+      List<HistoryTable.Row> seen = table.read(branch);
+      statements.addAll(
+          table.statements(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen)));
     }
     return new Plan(List.copyOf(tables.keySet()), statements);
   }
 
-  /** Commits all of the statements, or none. */
+  private static boolean isFed(String table, Diff diff) {
+    return diff.tables().stream()
+        .filter(sides -> sides.table().equals(table) && !sides.branch().isEmpty())
+        .noneMatch(sides -> sides.base().isEmpty() || sides.production().isEmpty());
+  }
+
+  /**
+   * Commits all of the statements, or none. Production's copies then reach the branch, where they
+   * take the place of its own rows, so that a tool finds each migration once there too.
+   */
   public void run(Plan plan) throws SQLException {
-    try (Statement write = production.createStatement()) {
+    execute(production, plan.statements());
+    production.commit();
+
+    lock();
+    Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
+    for (var entry : tables.entrySet()) {
+      HistoryTable table = entry.getValue();
+      execute(
+          branch,
+          table.doubles(Objects.requireNonNull(recorded.get(entry.getKey())), table.read(branch)));
+    }
+    production.commit();
+  }
+
+  private void lock() throws SQLException {
+    production.setAutoCommit(false);
+    execute(
+        production,
+        List.of("SET LOCAL lock_timeout = '1min'; SELECT pg_advisory_xact_lock(" + LOCK + ")"));
+  }
+
+  private Map<String, List<HistoryTable.Row>> readProductionAndCatchUp() throws SQLException {
+    Map<String, List<HistoryTable.Row>> recorded = new LinkedHashMap<>();
+    for (var table : tables.entrySet()) {
+      recorded.put(table.getKey(), table.getValue().read(production));
+    }
+    catchUp.run();
+    return recorded;
+  }
+
+  private static void execute(Connection database, List<String> statements) throws SQLException {
+    try (Statement write = database.createStatement()) {
       write.setEscapeProcessing(false);
-      for (String statement : plan.statements()) {
+      for (String statement : statements) {
         write.execute(statement);
       }
     }
-    production.commit();
   }
 
   private Map<String, HistoryTable> tables(List<String> named) throws SQLException {
@@ -76,17 +122,17 @@ public final class HistoryCopy {
             Problem.Kind.NOT_FOUND, "table " + name + " is not in both production and the branch");
       }
     }
-    Map<String, HistoryTable> tables = new LinkedHashMap<>();
+    Map<String, HistoryTable> histories = new LinkedHashMap<>();
     for (var found : present.entrySet()) {
       String name = found.getKey();
       if (named.contains(name) || MigrationTables.isKnown(name)) {
         HistoryTable table = HistoryTable.describe(production, found.getValue(), name);
         if (named.contains(name) || !table.mayHoldOtherData()) {
-          tables.put(name, table);
+          histories.put(name, table);
         }
       }
     }
-    return tables;
+    return histories;
   }
 
   /** A table's name is unique among all schemas. */

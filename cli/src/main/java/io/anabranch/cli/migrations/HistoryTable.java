@@ -10,12 +10,15 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The table in which a migration tool lists what it has run. Names and values are held as SQL text,
@@ -24,9 +27,15 @@ import java.util.Set;
  * @param prefix its schema and a dot, or nothing in public
  * @param columns those that are not generated
  * @param serial the columns that production numbers by itself
+ * @param times the columns that hold a date or a time
  */
 record HistoryTable(
-    String prefix, String name, List<String> columns, List<String> key, Set<String> serial) {
+    String prefix,
+    String name,
+    List<String> columns,
+    List<String> key,
+    Set<String> serial,
+    Set<String> times) {
   /** Far more than any tool's history. A larger table holds data, which a merge never carries. */
   private static final int MOST_ROWS = 100_000;
 
@@ -55,6 +64,10 @@ record HistoryTable(
       return columns.stream().map(this::get).toList();
     }
 
+    long number(String column) {
+      return Long.parseLong(get(column).replace("'", ""));
+    }
+
     Row with(String column, String value) {
       Map<String, String> changed = new HashMap<>(values);
       changed.put(column, value);
@@ -67,9 +80,11 @@ record HistoryTable(
 
     List<String> columns = new ArrayList<>();
     Set<String> serial = new LinkedHashSet<>();
+    Set<String> times = new LinkedHashSet<>();
     try (var query =
         production.prepareStatement(
-            "SELECT column_name, is_identity = 'YES' OR column_default LIKE 'nextval(%'"
+            "SELECT column_name, is_identity = 'YES' OR column_default LIKE 'nextval(%',"
+                + " data_type = 'date' OR data_type LIKE 'time%'"
                 + " FROM information_schema.columns"
                 + " WHERE table_name = ? AND is_generated = 'NEVER'"
                 + " ORDER BY ordinal_position")) {
@@ -80,6 +95,9 @@ record HistoryTable(
           if (rows.getBoolean(2)) {
             serial.add(columns.getLast());
           }
+          if (rows.getBoolean(3)) {
+            times.add(columns.getLast());
+          }
         }
       }
       List<String> key = new ArrayList<>();
@@ -89,7 +107,8 @@ record HistoryTable(
         }
       }
       String prefix = schema.equals("public") ? "" : query.enquoteIdentifier(schema, true) + ".";
-      return new HistoryTable(prefix, query.enquoteIdentifier(table, true), columns, key, serial);
+      return new HistoryTable(
+          prefix, query.enquoteIdentifier(table, true), columns, key, serial, times);
     }
   }
 
@@ -134,46 +153,88 @@ record HistoryTable(
             columns.stream().map(column -> column.replace("\"", "")).collect(toSet()));
   }
 
+  boolean isRanked() {
+    return key.equals(List.of(RANK)) && columns.contains(SCRIPT);
+  }
+
+  /** Returns the columns whose values production takes over as they are. */
+  List<String> content() {
+    return columns.stream()
+        .filter(column -> !serial.contains(column) && !(isRanked() && column.equals(RANK)))
+        .toList();
+  }
+
+  /** Returns the rows that a table which is not fed from production's would show if it were. */
+  List<Row> asIfFed(List<Row> production, List<Row> own) {
+    Set<List<String>> keys = keys(own);
+    return Stream.concat(
+            production.stream().filter(row -> !keys.contains(row.of(key))), own.stream())
+        .toList();
+  }
+
   /**
-   * Returns the statements that give production the branch's history. A row that production has
-   * under another number is there already, since production numbers what it is given afresh.
+   * Returns the statements that give production the branch's history. A migration that production
+   * lists under another number is there already, since production numbers what it is given afresh.
    *
    * @param seen the branch's rows, which include all of production's except where it wrote
    */
   List<String> statements(List<Row> production, List<Row> seen) {
     List<Row> branch = current(production, seen);
-    boolean ranked = key.equals(List.of(RANK)) && columns.contains(SCRIPT);
-    List<String> content =
-        columns.stream()
-            .filter(column -> !serial.contains(column) && !(ranked && column.equals(RANK)))
-            .toList();
-    Set<List<String>> keysOnBranch = branch.stream().map(row -> row.of(key)).collect(toSet());
+    boolean ranked = isRanked();
+    Set<List<String>> keysOnBranch = keys(branch);
     List<String> statements = new ArrayList<>();
     Map<List<String>, Row> byKey = new HashMap<>();
+    Set<List<String>> listed = new HashSet<>();
     for (Row row : production) {
       if (keysOnBranch.contains(row.of(key))) {
         byKey.put(row.of(key), row);
+        listed.add(MigrationNames.of(this, row));
       } else {
-        statements.add("DELETE FROM " + prefix + name + " WHERE " + equalities(row, key, " AND "));
+        statements.add(delete(row));
       }
     }
-    Set<List<String>> recorded =
-        byKey.values().stream().map(row -> row.of(content)).collect(toSet());
-    long rank =
-        ranked && !production.isEmpty()
-            ? Long.parseLong(production.getLast().get(RANK).replace("'", ""))
-            : 0;
+    long rank = ranked && !production.isEmpty() ? production.getLast().number(RANK) : 0;
+    List<String> inserts = new ArrayList<>();
     for (Row row : branch) {
-      if (!recorded.contains(row.of(content))) {
-        Row present = byKey.get(row.of(key));
-        if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
+      Row present = byKey.get(row.of(key));
+      if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
+        if (!present.of(content()).equals(row.of(content()))) {
           statements.add(update(present, row));
-        } else {
-          statements.add(insert(ranked ? row.with(RANK, "'" + ++rank + "'") : row));
         }
+      } else if (listed.add(MigrationNames.of(this, row))) {
+        inserts.add(insert(ranked ? row.with(RANK, "'" + ++rank + "'") : row));
       }
     }
+    if (!inserts.isEmpty() && !byKey.isEmpty()) {
+      serial.forEach(column -> statements.add(numberFromTheTop(column)));
+    }
+    statements.addAll(inserts);
     return statements;
+  }
+
+  /**
+   * Returns the statements that delete, on the branch, each own row that it also shows as
+   * production's under another serial id. Production never reaches the ids that this hides.
+   */
+  List<String> doubles(List<Row> production, List<Row> seen) {
+    if (!serial.containsAll(key)) {
+      return List.of();
+    }
+    Set<List<String>> inProduction = keys(production);
+    Set<List<String>> arrived =
+        seen.stream()
+            .filter(row -> inProduction.contains(row.of(key)))
+            .map(row -> MigrationNames.of(this, row))
+            .collect(toSet());
+    return seen.stream()
+        .filter(row -> !inProduction.contains(row.of(key)))
+        .filter(row -> arrived.contains(MigrationNames.of(this, row)))
+        .map(this::delete)
+        .toList();
+  }
+
+  private Set<List<String>> keys(List<Row> rows) {
+    return rows.stream().map(row -> row.of(key)).collect(toSet());
   }
 
   /**
@@ -182,7 +243,10 @@ record HistoryTable(
    */
   private List<Row> current(List<Row> production, List<Row> seen) {
     if (columns.equals(GOLANG_MIGRATE_LAYOUT) && !seen.isEmpty()) {
-      return List.of(seen.getLast());
+      return seen.stream()
+          .max(Comparator.comparingLong(row -> row.number(columns.getFirst())))
+          .stream()
+          .toList();
     }
     if (name.equals(ALEMBIC)
         && !production.isEmpty()
@@ -194,6 +258,25 @@ record HistoryTable(
               + " if it is a second head, record it with: alembic stamp");
     }
     return seen;
+  }
+
+  /**
+   * Tools take the highest id for the latest migration, and a gateway may hold a block of ids that
+   * are lower than another has given. This makes it take a new block. To count on from the highest
+   * id would reuse that of a deleted row, which the branch that deleted it still hides.
+   */
+  private String numberFromTheTop(String column) {
+    String bare = column.substring(1, column.length() - 1).replace("\"\"", "\"");
+    return "SELECT setval(pg_get_serial_sequence(%s, %s), max(%s)) FROM %s"
+        .formatted(literal(prefix + name), literal(bare), column, prefix + name);
+  }
+
+  private static String literal(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  private String delete(Row row) {
+    return "DELETE FROM " + prefix + name + " WHERE " + equalities(row, key, " AND ");
   }
 
   /** A branch's serial values come from the far end of their type, and are left behind. */

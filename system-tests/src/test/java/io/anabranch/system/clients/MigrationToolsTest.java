@@ -7,6 +7,7 @@ import io.anabranch.api.ApiClient;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.system.edits.Control;
 import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.net.URI;
 import java.nio.file.Files;
@@ -29,6 +30,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The real migration tools drive branches from an empty database through two merges. */
 class MigrationToolsTest {
+  private static final String INVOICES = "CREATE TABLE invoices (id int PRIMARY KEY)";
+  private static final String HISTORY =
+      "CREATE TABLE knex_migrations (id serial PRIMARY KEY, name text, at timestamptz)";
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
   @AutoClose private static final Postgres postgres = Postgres.start();
   @TempDir private static Path folder;
@@ -78,6 +82,131 @@ class MigrationToolsTest {
       assertThat(tool.migrate(reference, project)).isEqualTo(3);
       assertThat(described).containsExactlyElementsOf(tool.describe(reference, project));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KNEX", "DJANGO", "FLYWAY"})
+  void stackedBranchesListTheMigrationsThatTheyShareOnce(Migrator tool) throws Exception {
+    Path project = folder.resolve("stacked-" + tool.label());
+    tool.install(project, false);
+    tool.migrate(cluster.url(branch("base")), project);
+    release("base");
+    tool.install(project, true);
+    for (String name : List.of("lower", "upper")) {
+      assertThat(tool.migrate(cluster.url(branch(name)), project)).isOne();
+    }
+    cluster.execute("upper", INVOICES);
+    release("lower");
+    String count = "SELECT count(*) FROM " + merge("upper").migrationTables().getFirst();
+    List<String> once = cluster.query(PRODUCTION, count);
+    cluster.ok("record-migrations", "upper");
+    for (String database : List.of(PRODUCTION, "lower", "upper")) {
+      assertThat(cluster.query(database, count)).as(database).isEqualTo(once);
+    }
+    assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();
+  }
+
+  @Test
+  void aHistoryTableThatIsTheBranchsOwnDeletesNothing() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES);
+    cluster.execute(branch("one"), HISTORY, "ALTER TABLE invoices ADD CHECK (id > 0)", ran("one"));
+    cluster.execute(branch("two"), HISTORY, "ALTER TABLE invoices ADD two int", ran("two"));
+    cluster.execute("two", "INSERT INTO invoices VALUES (0)");
+    release("one");
+    release("two");
+    assertThat(history(PRODUCTION)).containsExactly("one", "two");
+  }
+
+  @Test
+  void aMigrationThatWasRolledBackIsNotRecordedAgain() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY, ran("base"));
+    migrate(branch("up"), "tax");
+    release("up");
+    assertThat(history("up")).containsExactly("base", "tax");
+    cluster.execute(
+        branch("down"),
+        "ALTER TABLE invoices DROP tax",
+        "DELETE FROM knex_migrations WHERE name = 'tax'");
+    release("down");
+    migrate(branch("later"), "note");
+    release("later");
+    cluster.ok("record-migrations", "up");
+    cluster.ok("record-migrations", "down");
+    assertThat(history(PRODUCTION)).containsExactly("base", "note");
+  }
+
+  @Test
+  void aRevertedMigrationIsNotRecordedFromItsBranchOrOneStackedOnIt() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY, "CREATE TABLE other (id int PRIMARY KEY)");
+    migrate(branch("lower"), "tax");
+    migrate(branch("upper"), "tax");
+    cluster.execute("upper", "ALTER TABLE other ADD n int", ran("n"));
+    merge("lower");
+    merge("upper");
+    cluster.ok("merge", "revert", "lower");
+    assertRefused("upper", "was reverted");
+    cluster.ok("branch", "rebase", "lower");
+    migrate("lower", "note");
+    merge("lower");
+    assertRefused("lower", "was reverted");
+    assertThat(history(PRODUCTION)).isEmpty();
+
+    api.await(api.dropBranch("lower"), _ -> {});
+    branches.remove("lower");
+    migrate(branch("lower"), "tax");
+    release("lower");
+    assertThat(history(PRODUCTION)).containsExactly("tax");
+  }
+
+  @Test
+  void aResetOfTheHistoryIsNotAdvisedAndNeverPassesForUpToDate() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY, "INSERT INTO invoices VALUES (1)");
+    migrate(branch("filled"), "tax");
+    cluster.execute("filled", "UPDATE invoices SET tax = 0");
+    assertThat(cluster.run("merge", "request", "filled").json().get("message").asText())
+        .contains("--without-rows")
+        .doesNotContain("branch reset");
+    api.await(api.resetBranch("filled"), _ -> {});
+    assertThat(merge("filled").warnings()).anyMatch(text -> text.contains("migration history"));
+    assertRefused("filled", "discarded its history");
+
+    migrate(branch("marked"), "note");
+    api.await(api.resetBranch("marked"), _ -> {});
+    cluster.execute("marked", ran("note"));
+    release("marked");
+    assertThat(history(PRODUCTION)).containsExactly("note");
+  }
+
+  /** The row with a higher id stands for one that another gateway numbered. */
+  @Test
+  void aMigrationIsNumberedAboveAllThatAreListed() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        HISTORY,
+        ran("first"),
+        "INSERT INTO knex_migrations (id, name) VALUES (33, 'second')");
+    migrate(branch("third"), "third");
+    release("third");
+    assertThat(history(PRODUCTION)).containsExactly("first", "second", "third");
+  }
+
+  private static String ran(String migration) {
+    return "INSERT INTO knex_migrations (name, at) VALUES ('" + migration + "', now())";
+  }
+
+  private static void migrate(String branch, String column) throws Exception {
+    cluster.execute(branch, "ALTER TABLE invoices ADD " + column + " int", ran(column));
+  }
+
+  private static List<String> history(String database) throws Exception {
+    return cluster.query(database, "SELECT name FROM knex_migrations ORDER BY id");
+  }
+
+  private static void assertRefused(String branch, String reason) {
+    Outcome outcome = cluster.run("record-migrations", branch);
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.json().get("message").asText()).contains(reason);
   }
 
   /** Ids that would be on different shards must still meet in the other unique key. */
