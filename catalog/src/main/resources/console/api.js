@@ -1,6 +1,8 @@
 // Calls the HTTP API with the token that this tab holds.
 
 const TOKEN = "anabranch-token";
+const PATIENCE_MS = 15_000;
+const RETRY_MS = 500;
 
 export const session = {
   isOpen: () => sessionStorage.getItem(TOKEN) !== null,
@@ -22,27 +24,53 @@ function exactIntegers(_, value, { source } = {}) {
   return Number.isInteger(value) && !Number.isSafeInteger(value) ? source : value;
 }
 
-async function call(method, path, body) {
-  const response = await fetch(`api/v1/${path.map(encodeURIComponent).join("/")}`, {
-    method,
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(10_000),
-  }).catch(() => {
+async function call(method, path, body, headers) {
+  let response, answer;
+  try {
+    response = await fetch(`api/v1/${path.map(encodeURIComponent).join("/")}`, {
+      method,
+      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, ...headers },
+      body: body && JSON.stringify(body),
+      signal: AbortSignal.timeout(10_000),
+    });
+    answer = JSON.parse(await response.text(), exactIntegers);
+  } catch {
     throw new Problem({ kind: "unreachable", message: "The catalog node does not answer." });
-  });
-  const answer = JSON.parse(await response.text(), exactIntegers);
+  }
   if (!response.ok) throw new Problem(answer);
   return answer;
 }
 
+/** A command outlives a lost answer, so silence is never reported as its failure. */
+async function persistently(send) {
+  const deadline = performance.now() + PATIENCE_MS;
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await send(attempt);
+    } catch (problem) {
+      if (!["unreachable", "unavailable"].includes(problem.kind)) throw problem;
+      if (performance.now() > deadline) {
+        throw new Error(`${problem.message}\nThe command may still take effect.`);
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    }
+  }
+}
+
 export const get = (...path) => call("GET", path);
-export const post = (path, body) => call("POST", path, body);
+
+/** The key makes all copies of a command one, including those that the browser sends by itself. */
+export function post(path, body) {
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  return persistently((attempt) =>
+    call("POST", path, body, { "Idempotency-Key": key, "Idempotency-Attempt": attempt }),
+  );
+}
 
 /** Waits for an operation to end, and throws its problem if it has one. */
 export async function follow(started) {
   let operation = started;
-  while (!operation.finished) operation = await get("operations", started.id);
+  while (!operation.finished) operation = await persistently(() => get("operations", started.id));
   if (operation.problem) throw new Problem(operation.problem);
 }
 

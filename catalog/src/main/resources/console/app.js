@@ -48,7 +48,13 @@ function forgetOutdatedError() {
   if (statesAtError !== states.join()) commandError = null;
 }
 
+/** A question left open would be answered on another page, or by another user. */
+function closeQuestions() {
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+}
+
 function signOut() {
+  closeQuestions();
   session.close();
   user = null;
   refresh();
@@ -150,6 +156,7 @@ async function refresh() {
 }
 
 addEventListener("hashchange", () => {
+  closeQuestions();
   commandError = null;
   show("page", []);
   refresh();

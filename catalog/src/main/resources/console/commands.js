@@ -2,7 +2,7 @@
 
 import { follow, post } from "./api.js";
 import { h } from "./dom.js";
-import { note, quiet } from "./widgets.js";
+import { code, note, quiet, scrolling } from "./widgets.js";
 
 const ENDED = ["merged", "reverted", "cancelled", "refused"];
 
@@ -15,6 +15,9 @@ const WAIVERS = {
 
 /** The revision of each branch that this tab has shown for review. */
 const reviewed = new Map();
+
+/** The newer revision that the reviewer was asked to read, which may be outdated in its turn. */
+const toRead = new Map();
 
 /** The safe answer has the focus, so that a second press of Enter changes nothing. */
 function confirmed(...question) {
@@ -40,32 +43,44 @@ function confirmed(...question) {
   });
 }
 
-/** Sets a check aside only after showing what it found. */
+/** The page goes on changing behind a question, so the question itself shows what it is about. */
+function about(merge) {
+  return scrolling(merge.changes.map((change) => h("div", {}, code(change.sql))));
+}
+
+/** Sets a check aside only after showing what it found, and only while it finds nothing else. */
 async function requestMerge(name) {
   const path = ["branches", name, "merge", "request"];
-  try {
-    await post(path, {});
-  } catch (problem) {
-    if (!problem.waivers?.length) throw problem;
-    const questions = problem.waivers.map((waiver) => h("p", {}, WAIVERS[waiver]));
-    if (!(await confirmed(note("warn", problem.message), questions))) throw problem;
-    await post(path, Object.fromEntries(problem.waivers.map((waiver) => [waiver, true])));
+  for (let accepted; ; ) {
+    try {
+      return await post(path, {});
+    } catch (problem) {
+      if (!problem.waivers?.length) throw problem;
+      if (problem.message === accepted) {
+        return post(path, Object.fromEntries(problem.waivers.map((waiver) => [waiver, true])));
+      }
+      const questions = problem.waivers.map((waiver) => h("p", {}, WAIVERS[waiver]));
+      if (!(await confirmed(note("warn", problem.message), questions))) throw problem;
+      accepted = problem.message;
+    }
   }
 }
 
 /** Asks how to revert, and shows the rows that block it. */
-async function revertMerge(name) {
+async function revertMerge(name, merge) {
   const fills = h("textarea", { name: "fill", rows: 2, placeholder: "column = expression" });
   const discard = h("input", { type: "checkbox", name: "discard" });
   const agreed = await confirmed(
     h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
+    about(merge),
     h("label", {}, "Values for dropped columns in rows inserted since, one column a line", fills),
     h("label", {}, discard, " Discard what was written to added columns and tables"),
   );
   if (!agreed) return;
   const fill = fills.value.split("\n").filter((line) => line.trim());
   try {
-    await follow(await post(["branches", name, "merge", "revert"], { fill, discard_new_data: discard.checked }));
+    const body = { id: merge.id, fill, discard_new_data: discard.checked };
+    await follow(await post(["branches", name, "merge", "revert"], body));
   } catch (problem) {
     const rows = (problem.misfits ?? [])
       .slice(0, NAMED_ROWS)
@@ -82,9 +97,13 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
   // The label is an attribute too, so that the next command never inherits this one's focus.
   const button = (label, onclick, kind) =>
     h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
-  const send = (verb, body) => act(() => post(["branches", name, "merge", verb], body));
-  const ask = (question, verb, body) => async () =>
-    (await confirmed(h("p", {}, question))) && send(verb, body);
+  const path = (verb) => ["branches", name, "merge", verb];
+  // The branch may have a newer merge by the time that a command is sent.
+  const send = (verb, body) => act(() => post(path(verb), { id: merge.id, ...body }));
+  const ask = (question, verb, body) => async () => {
+    const warnings = verb !== "cancel" && merge.warnings.map((warning) => note("warn", warning));
+    if (await confirmed(h("p", {}, question), about(merge), warnings)) send(verb, body);
+  };
   const apply = (postpone) =>
     ask(
       postpone
@@ -106,17 +125,32 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
       return quiet("It waits for another approver, since you created, edited or requested it.");
     }
     if (reviewed.get(name) === diff.revision) {
-      return button("Approve", () => send("approve", { revision: diff.revision }), "primary");
+      toRead.delete(name);
+      const body = { revision: diff.revision };
+      return button("Approve", () => act(() => post(path("approve"), body)), "primary");
+    }
+    if (!toRead.has(name)) toRead.set(name, { revision: diff.revision });
+    const { revision, again } = toRead.get(name);
+    async function acknowledge() {
+      reviewed.set(name, revision);
+      toRead.set(name, { revision: diff.revision, again: true });
     }
     return [
-      note("warn", "The branch was edited since you opened it."),
-      button("I have read the new SQL", () => act(async () => reviewed.set(name, diff.revision))),
+      note(
+        "warn",
+        again
+          ? "The SQL changed again while you were reading it."
+          : "The branch was edited since you opened it, or production has changed.",
+      ),
+      button("I have read the new SQL", () => act(acknowledge)),
     ];
   }
 
   async function finish() {
     const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
-    if (await confirmed(h("p", {}, question))) await follow(await post(["branches", name, "merge", "finish"], {}));
+    if (await confirmed(h("p", {}, question), about(merge))) {
+      await follow(await post(path("finish"), { id: merge.id }));
+    }
   }
 
   const isSteward = merge && (may("approver") || [merge.owner, merge.requested_by].includes(me));
@@ -125,7 +159,7 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
       request(),
       isSteward &&
         merge.revertible_until && [
-          button("Revert", () => act(() => revertMerge(name))),
+          button("Revert", () => act(() => revertMerge(name, merge))),
           button("Finish", () => act(finish)),
         ],
     ];
@@ -146,7 +180,7 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
     verifying: pause,
     paused: button("Resume", () => send("resume", {}), "primary"),
     blocked: button("Apply again", apply(merge.postpone_swap), "primary"),
-    ready: button("Swap", ask(`Swap now? This changes production's schema.`, "swap", {}), "primary"),
+    ready: button("Swap", ask(`Swap the merge of ${name} now? This changes production's schema.`, "swap", {}), "primary"),
   };
   return [
     next[merge.state],

@@ -65,6 +65,29 @@ final class Browser implements AutoCloseable {
     return driver.getCurrentUrl();
   }
 
+  void back() {
+    driver.navigate().back();
+  }
+
+  String text(String selector) {
+    return driver.findElement(By.cssSelector(selector)).getText();
+  }
+
+  /** Lets the next request to a path reach the server, and fails it as a broken connection does. */
+  void loseNextAnswer(String pathEnd) {
+    driver.executeScript(
+        """
+        const [send, pathEnd] = [window.fetch, arguments[0]];
+        window.fetch = async (url, options) => {
+          if (!url.endsWith(pathEnd)) return send(url, options);
+          window.fetch = send;
+          await send(url, options);
+          throw new TypeError("Failed to fetch");
+        };
+        """,
+        pathEnd);
+  }
+
   int count(String selector) {
     return driver.findElements(By.cssSelector(selector)).size();
   }

@@ -6,8 +6,10 @@ import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The web console in a real browser, against a real cluster. */
 class ConsoleTest {
@@ -181,6 +185,163 @@ class ConsoleTest {
         .atMost(Duration.ofMinutes(1))
         .until(() -> !cluster.ok("merge", "status", "regret").hasNonNull("revertible_until"));
     assertThat(cluster.run("merge", "revert", "regret").exitCode()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Finish", "Revert"})
+  void aQuestionLeftOpenEndsTheMergeThatItShowedAndNoNewerOne(String verb) throws Exception {
+    String name = verb.toLowerCase(Locale.ROOT) + "ed";
+    try (var _ = tableUnderWrites(name)) {
+      cluster.execute(name, "ALTER TABLE " + name + " DROP spare");
+      cluster.merge(name);
+      long shown = cluster.ok("merge", "status", name).get("id").asLong();
+      browser.click(name);
+      browser.click(verb);
+      browser.see("dialog", "the merge of " + name);
+
+      cluster.execute(name, "ALTER TABLE " + name + "_too DROP spare");
+      cluster.merge(name);
+      long newer = cluster.ok("merge", "status", name).get("id").asLong();
+      browser.click("Confirm");
+      await().atMost(Duration.ofMinutes(2)).until(() -> revertible(name).size() == 1);
+      assertThat(revertible(name)).containsExactly(newer).doesNotContain(shown);
+    }
+  }
+
+  @Test
+  void aQuestionLeftOpenAppliesSwapsOrCancelsNoNewerMerge() throws Exception {
+    try (var _ = tableUnderWrites("pushed")) {
+      cluster.execute("pushed", "ALTER TABLE pushed ADD harmless int");
+      approve("pushed");
+      browser.click("pushed");
+      browser.click("Apply");
+      cluster.execute("pushed", "ALTER TABLE pushed DROP spare");
+      approve("pushed");
+      confirmInVain("pushed", "approved");
+
+      cluster.ok("merge", "apply", "pushed", "--postpone-swap");
+      for (String verb : List.of("Swap", "Cancel merge")) {
+        browser.see("#merge .badge", "ready");
+        browser.click(verb);
+        cluster.ok("merge", "cancel", "pushed");
+        cluster.run("merge", "wait", "pushed");
+        approve("pushed");
+        cluster.ok("merge", "apply", "pushed", "--postpone-swap");
+        confirmInVain("pushed", "ready");
+      }
+      cluster.ok("merge", "cancel", "pushed");
+    }
+  }
+
+  @Test
+  void aQuestionShowsItsSqlAndWhatItDestroysAndGoesWithItsPage() throws Exception {
+    try (var _ = tableUnderWrites("asked")) {
+      cluster.execute("asked", "ALTER TABLE asked DROP spare");
+      cluster.merge("asked");
+      cluster.execute("asked", "ALTER TABLE asked ADD later int");
+      approve("asked");
+      browser.click("asked");
+      browser.click("Apply");
+      browser.see("dialog", "Build the merge of asked");
+      assertThat(browser.text("dialog")).contains("later", "chance to revert");
+      browser.back();
+      browser.see("#page", "Branches");
+      assertThat(browser.count("dialog")).isZero();
+      assertThat(state("asked")).isEqualTo("approved");
+    }
+  }
+
+  @Test
+  void aWaiverCoversOnlyTheFindingThatWasShown() throws Exception {
+    try (var _ = tableUnderWrites("waived")) {
+      cluster.execute(
+          "waived",
+          "ALTER TABLE waived ADD fee int, ADD tax int",
+          "UPDATE waived SET fee = 1 WHERE spare = 7");
+      browser.click("waived");
+      browser.click("Request merge");
+      browser.see("dialog", "waived.fee");
+      cluster.execute("waived", "UPDATE waived SET tax = 2 WHERE spare = 7");
+      browser.click("Confirm");
+      browser.see("dialog", "waived.tax");
+      assertThat(state("waived")).isEqualTo("refused");
+      browser.click("Confirm");
+      browser.see("#merge .badge", "requested");
+    }
+  }
+
+  @Test
+  void sqlThatChangesWhileItIsBeingReadMustBeReadAgain() throws Exception {
+    try (var _ = tableUnderWrites("reread")) {
+      cluster.execute("reread", "ALTER TABLE reread ADD one int");
+      cluster.ok("merge", "request", "reread");
+      browser.click("reread");
+      browser.see("#merge", "Approve");
+      cluster.execute("reread", "ALTER TABLE reread ADD two int");
+      cluster.ok("merge", "request", "reread");
+      browser.see("#merge", "edited since you opened it");
+      cluster.execute("reread", "ALTER TABLE reread DROP spare");
+      cluster.ok("merge", "request", "reread");
+      browser.see("#changes", "spare");
+      browser.click("I have read the new SQL");
+      browser.see("#merge", "changed again");
+      assertThat(browser.count("button[name=Approve]")).isZero();
+      browser.click("I have read the new SQL");
+      browser.click("Approve");
+      browser.see("#merge .badge", "approved");
+    }
+  }
+
+  @Test
+  void aCommandWithoutAnAnswerIsNotShownAsFailed() throws Exception {
+    try (var _ = tableUnderWrites("unheard")) {
+      cluster.execute("unheard", "ALTER TABLE unheard DROP spare");
+      cluster.merge("unheard");
+      browser.click("unheard");
+      browser.click("Revert");
+      browser.see("dialog", "Revert the merge");
+      browser.loseNextAnswer("merge/revert");
+      browser.click("Confirm");
+      browser.see("#merge .badge", "reverted");
+      assertThat(browser.text("#alert")).isEmpty();
+    }
+  }
+
+  /** Makes a table and a branch of one name, and keeps inserting into production's table. */
+  private static SteadyWriter tableUnderWrites(String name) throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE " + name + " (id bigint PRIMARY KEY, spare int)",
+        "CREATE TABLE " + name + "_too (id int PRIMARY KEY, spare int)",
+        "INSERT INTO " + name + " VALUES (1, 7)");
+    cluster.ok("branch", "create", name);
+    return new SteadyWriter(cluster, name, "INSERT INTO " + name + " (id) VALUES (?)");
+  }
+
+  private static void approve(String branch) {
+    cluster.ok("merge", "request", branch);
+    cluster.ok("merge", "approve", branch);
+  }
+
+  private static String state(String branch) {
+    return cluster.ok("merge", "status", branch).get("state").asText();
+  }
+
+  private static List<Long> revertible(String branch) {
+    return cluster
+        .ok("merge", "history")
+        .get("merges")
+        .valueStream()
+        .filter(merge -> merge.get("branch").asText().equals(branch))
+        .filter(merge -> merge.hasNonNull("revertible_until"))
+        .map(merge -> merge.get("id").asLong())
+        .toList();
+  }
+
+  private void confirmInVain(String branch, String state) {
+    browser.click("Confirm");
+    browser.see("#alert", "not the one that you saw");
+    assertThat(state(branch)).isEqualTo(state);
   }
 
   @Test
