@@ -4,7 +4,7 @@ Trigger, with no fault: a branch has an index on ln(x), where x is numeric. Prod
 computes that logarithm at once. Right: an unrelated branch goes on answering and being fed.
 With `control` production stores 1e-9.
 
-Status: open
+Status: fixed
 """
 
 import time

@@ -4,7 +4,7 @@ Trigger: one branch runs `ADD score numeric USING ln(p)` while the table is empt
 PostgreSQL takes milliseconds for each such logarithm, and Anabranch seconds. There is no fault.
 Right: another branch, which has no edits, takes a write to another table within 30 s. The control's values are about 1e-10.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

@@ -4,7 +4,7 @@ Trigger: 30 clients at once run `COPY events TO STDOUT` on a table of 40 MB with
 before it goes on reading. There are 16 shards, a gateway of 512MB, and no fault.
 Right: each gets its rows or an error of class 53, and the gateway stays up. The control runs three clients at a time.
 
-Status: open
+Status: fixed
 """
 
 import threading

@@ -3,7 +3,7 @@
 Trigger: 4,000 connections are opened. Each reads one row of 100 KB once, and then stays idle. The gateway has 512MB.
 Right: they work or get an error of class 53, and the gateway stays up. In the control each reads only the id.
 
-Status: open
+Status: fixed, checked
 """
 
 import resource

@@ -4,7 +4,7 @@ Trigger: `WHERE tenant IN (3,000 values) AND (a, b) IN (3,000 pairs)` on an empt
 Right: 0 rows (or an error of class 53 or 54), and the gateway stays up.
 The control leaves the list of tenants out.
 
-Status: open
+Status: fixed
 """
 
 import time

@@ -3,7 +3,7 @@
 Trigger: `SELECT * FROM t WHERE id IN (0, 1, ...)` with 499,000 values (3.4 MB, just under 1,000,000 tokens) on an empty table. The gateway has 512MB.
 Right: no rows, or an error of class 53 or 54. The control has 50,000 values.
 
-Status: open
+Status: fixed
 """
 
 import time

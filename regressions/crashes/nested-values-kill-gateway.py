@@ -3,7 +3,7 @@
 Trigger: `SELECT (VALUES ((VALUES (... 1 ...))))`, 25 deep, which is 260 bytes. The gateway has 512MB.
 Right: 1 (or an error of class 53 or 54), and the gateway stays up. The control nests SELECT in place of VALUES.
 
-Status: open
+Status: fixed
 """
 
 import time

@@ -5,7 +5,7 @@ Trigger: DELETE ... RETURNING * of 400 MB, which is 50 MB on each of 8 shards, t
 Right: the rows, or an error of class 53 or 54. The gateway and its other sessions live.
 Control: SELECT * of the same rows, and the DELETE without RETURNING.
 
-Status: open
+Status: fixed
 """
 
 import glob

@@ -4,7 +4,7 @@ Trigger: one UPDATE of one row computes a very slow expression (btrim with a lon
 There are three replicas and no fault.
 Right: five seconds later, another client's writes to another table go through. The control's texts are short.
 
-Status: open
+Status: fixed
 """
 
 import threading

@@ -4,7 +4,7 @@ Trigger: `SELECT id, doc FROM docs ORDER BY score` over 20,000 jsonb documents o
 Right: the rows (or an error of class 53), and the gateway stays up.
 The control selects the same documents as text.
 
-Status: open
+Status: fixed
 """
 
 import json

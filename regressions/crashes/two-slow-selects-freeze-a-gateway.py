@@ -4,7 +4,7 @@ Trigger: on a gateway with two processors, two clients each run one SELECT of a 
 characters), under statement_timeout = 1s. They read no table, and there is no fault.
 Right: five seconds later, a third client's INSERT goes through within 30 s. The control's texts are short.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -4,7 +4,7 @@ Trigger: two clients begin to send a parameter of 7 MB and then fall silent with
 They have sent 1 KB each. The gateway has 512MB.
 Right: within a minute, another client's INSERT of 100 KB goes through. In the control, the two close their sockets.
 
-Status: open
+Status: fixed
 """
 
 import os
