@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,8 @@ final class DataFolder implements java.io.Closeable {
 
   private record Label(int format, NodeId owner, Topology topology) {}
 
-  private record Addresses(Map<NodeId, AddressBook.Entry> entries) {}
+  /** Generations mean something only under the authority that certified them. 0.2.0 named none. */
+  private record Addresses(Map<NodeId, AddressBook.Entry> entries, @Nullable Bytes authority) {}
 
   private final Path path;
   private final FileChannel lock;
@@ -96,13 +98,24 @@ final class DataFolder implements java.io.Closeable {
     return path.resolve("scratch");
   }
 
-  /** Returns the file's addresses, except where a later generation has announced itself. */
-  AddressBook addressBook(ClusterConfig config, Executor writer) throws IOException {
+  /**
+   * Returns the file's addresses, except where a later generation has announced itself. What a
+   * folder learned in another cluster is left out, since this node would pass it on to its peers.
+   */
+  AddressBook addressBook(ClusterConfig config, Bytes authority, Executor writer)
+      throws IOException {
     Path file = path.resolve("addresses");
     var entries = new HashMap<NodeId, AddressBook.Entry>();
     if (Files.exists(file)) {
-      entries.putAll(read(Addresses.class, file).entries);
+      Addresses saved = read(Addresses.class, file);
+      if (saved.authority == null) {
+        save(file, new Addresses(saved.entries, authority));
+      }
+      if (saved.authority == null || saved.authority.equals(authority)) {
+        entries.putAll(saved.entries);
+      }
     }
+
     for (NodeConfig node : config.nodes()) {
       entries.merge(
           new NodeId(node.id()),
@@ -114,8 +127,7 @@ final class DataFolder implements java.io.Closeable {
         changed ->
             writer.execute(() -> {
               try {
-                DurableFiles.write(
-                    file, Wire.encode(Addresses.class, new Addresses(changed)).array());
+                save(file, new Addresses(changed, authority));
               } catch (IOException e) {
                 LOG.warn(
                     "Could not save the new addresses; their nodes will announce them again", e);
@@ -126,6 +138,10 @@ final class DataFolder implements java.io.Closeable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private static void save(Path file, Addresses addresses) throws IOException {
+    DurableFiles.write(file, Wire.encode(Addresses.class, addresses).array());
   }
 
   private void lock() throws IOException {

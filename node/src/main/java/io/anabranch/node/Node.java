@@ -87,7 +87,11 @@ public final class Node implements java.io.Closeable {
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);
     var transport =
-        new TcpTransport(credentials, folder.addressBook(cluster, chores), topology, scheduler);
+        new TcpTransport(
+            credentials,
+            folder.addressBook(cluster, credentials.authority(), chores),
+            topology,
+            scheduler);
     parts.register(transport::close);
     replaced = transport::isReplaced;
     transport.serve(

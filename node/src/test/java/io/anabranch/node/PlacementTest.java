@@ -7,8 +7,12 @@ import com.google.common.collect.HashMultiset;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Wire;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
+import io.anabranch.net.tcp.AddressBook;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +104,29 @@ class PlacementTest {
     DataFolder.requireOnlyCopies(node, topology, Placement.shardsOn(node, topology));
     DataFolder.open(node, topology).close();
     DataFolder.requireOnlyCopies(node, topology, List.of());
+  }
+
+  @Test
+  void aFolderKnowsOfReplacedMachinesOnlyUnderItsOwnAuthority() throws IOException {
+    ClusterConfig config = cluster(2, 3, 3);
+    var peer = new NodeId("production-shard1");
+    var later = new AddressBook.Entry("new.test", 7000, 2);
+    Bytes own = Bytes.wrap(new byte[] {1});
+    try (var data = DataFolder.open(config.node("production-shard0"), Placement.of(config))) {
+      // This is how 0.2.0 wrote the file.
+      record Released(Map<NodeId, AddressBook.Entry> entries) {}
+      DurableFiles.write(
+          data.resolve("addresses"),
+          Wire.encode(Released.class, new Released(Map.of(peer, later))).array());
+      assertThat(data.addressBook(config, own, Runnable::run).find(peer)).contains(later);
+      assertThat(
+              data.addressBook(config, Bytes.wrap(new byte[] {2}), Runnable::run)
+                  .find(peer)
+                  .orElseThrow()
+                  .generation())
+          .isOne();
+      assertThat(data.addressBook(config, own, Runnable::run).find(peer)).contains(later);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.anabranch.net.tls;
 
+import io.anabranch.base.Bytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,8 +15,9 @@ import javax.net.ssl.TrustManagerFactory;
  * A node's key and certificate, which prove who it is to other nodes and to SQL and HTTP clients.
  *
  * @param tls presents the certificate, and trusts only the cluster's authority
+ * @param authority that authority's public key
  */
-public record Credentials(Identity identity, SSLContext tls) {
+public record Credentials(Identity identity, SSLContext tls, Bytes authority) {
   public static final String AUTHORITY_FILE = "ca.pem";
   static final String CERTIFICATE_FILE = "node.pem";
   static final String KEY_FILE = "node.key";
@@ -35,7 +37,10 @@ public record Credentials(Identity identity, SSLContext tls) {
           new X509Certificate[] {certificate});
       var keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, new char[0]);
-      return new Credentials(Identity.of(certificate), context(keys.getKeyManagers(), authority));
+      return new Credentials(
+          Identity.of(certificate),
+          context(keys.getKeyManagers(), authority),
+          Bytes.wrap(authority.getPublicKey().getEncoded()));
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "the credentials in " + folder + " are not valid: " + e.getMessage(), e);
