@@ -25,11 +25,11 @@ final class RowsFollower implements Follower {
   public void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     // Translating again is cheaper than reading, but an earlier definition may have given another
     // row.
-    Bytes present = redefined ? null : Attempt.of(before, this::translate).result();
-    if (redefined || (present == null && before != null)) {
-      // A row that is past a limit may have been stored by a release that had no such limit.
-      present = writer.row(spaces, key);
-    }
+    Attempt<Bytes> earlier = Attempt.of(redefined ? null : before, this::translate);
+    // A row that is past a limit may have been stored by a release that had no such limit.
+    Bytes present =
+        redefined || earlier.isPastALimit() ? writer.row(spaces, key) : earlier.result();
+
     Attempt<Bytes> next = Attempt.of(after, this::translate);
     writer.replace(spaces.misfits(), key, next.misfit());
     writer.changeRow(spaces, key, present, next.result(), children);
