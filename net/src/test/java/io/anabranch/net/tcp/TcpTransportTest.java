@@ -46,6 +46,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TcpTransportTest {
@@ -444,14 +445,14 @@ class TcpTransportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNodeKnowsOnceItIsRefusedAsReplacedUnlessByABranchNode(boolean byBranch) throws IOException {
+  @EnumSource(names = {"CATALOG", "PRODUCTION_SHARD", "BRANCH_SHARD"})
+  void aNodeKnowsOnceItIsRefusedAsReplacedUnlessByABranchNode(NodeKind refuser) throws IOException {
     addresses.put(CLIENT, new AddressBook.Entry("127.0.0.1", 1, 2));
-    start(SERVER, byBranch ? NodeKind.BRANCH_SHARD : NodeKind.PRODUCTION_SHARD, 1);
+    start(SERVER, refuser, 1);
     var old = client();
     assertThat(old.isReplaced()).isFalse();
     assertThatThrownBy(() -> call(old)).isInstanceOf(CallException.class);
-    assertThat(old.isReplaced()).isEqualTo(!byBranch);
+    assertThat(old.isReplaced()).isEqualTo(refuser != NodeKind.BRANCH_SHARD);
   }
 
   @Test

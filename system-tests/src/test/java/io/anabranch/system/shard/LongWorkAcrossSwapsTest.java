@@ -15,6 +15,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that are large, or stay open for several swaps. */
 class LongWorkAcrossSwapsTest extends ShardsTest {
@@ -54,19 +56,20 @@ class LongWorkAcrossSwapsTest extends ShardsTest {
     assertThat(stateOf(transaction::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
-  @Test
-  void uniqueValuesMayPassToRowsWithLowerKeys() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uniqueValuesMayPassToRowsWithLowerKeys(boolean reversed) {
     shards.alter(UNIQUE);
     TestTable before = shards.table("t");
     Transaction transaction = session.begin();
     before.deleteAll(0).count(transaction);
-    before.insertAll(0, rows(-LARGE, id -> id + LARGE)).count(transaction);
+    before.insertAll(0, rows(-LARGE, id -> reversed ? -id : id + LARGE)).count(transaction);
     shards.alter("ALTER TABLE t ADD note text");
     transaction.commit();
 
     assertThat(shards.table("t").scan(0).rows(session))
         .hasSize(LARGE)
-        .contains((10 - LARGE) + "|10|null");
+        .contains((reversed ? -10 : 10 - LARGE) + "|10|null");
   }
 
   @Test
