@@ -3,6 +3,9 @@
 One file for each design decision: the problem, what was tried, the numbers, and what went wrong. Entries tell of the code as it
 was then. [The docs](../README.md#documentation) describe it as it is.
 
+[bugs/](bugs) has one file for each bug: who found it, how it showed, its cause, its fix and its test. Most are named after the script under
+[regressions/](../regressions) that shows them.
+
 ## Storage and building
 
 | Entry | Decision |
