@@ -96,3 +96,8 @@ SELECT pg_get_serial_sequence('bill', 'line_id'), pg_get_serial_sequence('bill_l
 SELECT setval(pg_get_serial_sequence('bill_line', 'id'), 500);
 INSERT INTO bill DEFAULT VALUES RETURNING line_id;
 INSERT INTO bill_line DEFAULT VALUES RETURNING id;
+
+-- An aggregate gives one row, and the clock only goes forward.
+SELECT id FROM loans WHERE id IN ((SELECT max(id) FROM loans));
+SELECT id FROM loans WHERE id NOT IN ((SELECT max(id) FROM loans WHERE id < 0));
+SELECT id FROM loans WHERE (day, id) < (clock_timestamp(), 3) ORDER BY 1;

@@ -84,7 +84,7 @@ final class ArrayParameters {
       Expr member = Typing.anyOf(value, elements);
       return term.all() ? new Expr.Not(member) : member;
     }
-    term.value().requireOneValue("this comparison with a list");
+    term.value().requireNotRandom("this comparison with a list");
     if (Exprs.walk(value).count() * elements.size() > MOST_TERMS) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");

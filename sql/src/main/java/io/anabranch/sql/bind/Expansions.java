@@ -54,7 +54,7 @@ public final class Expansions {
   /** The result starts with a bound on the first field, which an index can use. */
   private static Term ordered(String symbol, List<Term> left, List<Term> right) {
     Stream.concat(left.stream().limit(left.size() - 1), right.stream().limit(right.size() - 1))
-        .forEach(field -> field.requireOneValue("ordering rows"));
+        .forEach(field -> field.requireNotRandom("ordering rows"));
     Term result = compare(symbol, left.getLast(), right.getLast());
     String strict = symbol.substring(0, 1);
     for (int i = left.size() - 2; i >= 0; i--) {
@@ -68,7 +68,7 @@ public final class Expansions {
 
   static Term each(String symbol, Term value, List<Term> others, Kind joined) {
     if (others.size() > 1) {
-      value.requireOneValue("this comparison with a list");
+      value.requireNotRandom("this comparison with a list");
     }
     return new Term.Form(
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());

@@ -177,7 +177,12 @@ final class PrimaryParser {
     Term subject = in.at("when") ? null : terms.term();
     long subjectSize = in.size() - start;
     if (subject != null) {
-      subject.requireOneValue("CASE");
+      // The subject is repeated in each comparison, and even a clock could slip between two
+      // branches.
+      subject.requireNotRandom("CASE");
+      if (subject.calls("clock_timestamp")) {
+        throw SqlException.unsupported("CASE on a changing value");
+      }
     }
 
     List<Term> operands = new ArrayList<>();

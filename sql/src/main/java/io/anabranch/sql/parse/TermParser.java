@@ -1,6 +1,8 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Aggregate;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Term.Form.Kind;
 import java.util.ArrayList;
@@ -179,6 +181,17 @@ final class TermParser {
     return term instanceof Term.Subquery subquery && subquery.use() == Term.Subquery.Use.SCALAR;
   }
 
+  /** Such a query is a list of one value, with which a shard can compare a column. */
+  private static boolean givesOneRow(Query query) {
+    return query.groupBy().isEmpty()
+        && query.having() == null
+        && query.unions().isEmpty()
+        && query.limit() == null
+        && query.offset() == null
+        && query.outputs().getFirst().value() instanceof Term.Call call
+        && Aggregate.isAggregate(call.name());
+  }
+
   /** A query after IN or ANY gives its rows, however many parentheses are around it. */
   private static Term asRows(Term term) {
     return isScalarQuery(term)
@@ -264,7 +277,9 @@ final class TermParser {
       return new Term.Quantified("=", false, value, rowsOfQuery());
     }
     List<Term> candidates = in.list(this::inner);
-    return candidates.size() == 1 && isScalarQuery(candidates.getFirst())
+    return candidates.size() == 1
+            && isScalarQuery(candidates.getFirst())
+            && !givesOneRow(((Term.Subquery) candidates.getFirst()).query())
         ? new Term.Quantified("=", false, value, asRows(candidates.getFirst()))
         : new Term.Form(Kind.IN, Stream.concat(Stream.of(value), candidates.stream()).toList());
   }

@@ -18,14 +18,15 @@ public sealed interface Term {
     return test.test(this) || children().stream().anyMatch(child -> child.contains(test));
   }
 
-  /** Refuses a term that is about to be repeated, if each mention could have another value. */
-  default void requireOneValue(String construct) {
-    if (contains(
-        term ->
-            term instanceof Call call
-                && List.of("random", "gen_random_uuid", "clock_timestamp").contains(call.name()))) {
-      throw SqlException.unsupported(construct + " on a random or changing value");
+  /** Refuses a term that is about to be repeated, if each mention would be drawn anew. */
+  default void requireNotRandom(String construct) {
+    if (calls("random") || calls("gen_random_uuid")) {
+      throw SqlException.unsupported(construct + " on a random value");
     }
+  }
+
+  default boolean calls(String function) {
+    return contains(term -> term instanceof Call call && call.name().equals(function));
   }
 
   /** NULL. */
