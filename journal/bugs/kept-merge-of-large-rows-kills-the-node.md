@@ -11,3 +11,5 @@
 **Test.** `ShardLimitsTest.aRowThatAMergeMadeTooLargeCanBeReadChangedAndShrunk` lost its connection to the shard before the fix. The script passes.
 
 **Along the way.** A kept row is still twice its size. By the charge, one near 8 MB gets `53200` on a node under about 800MB until the merge is finished. The script's row only just fits.
+
+**Still open.** The script passed once after the fix. At f5cfc131, with twelve other scripts on the machine, its eighth `UPDATE` ended the node with `OutOfMemoryError` again. That was seen once, and has not been traced.

@@ -11,3 +11,5 @@
 **Test.** `LargeJsonTest` holds the view to the tree on random documents. `ShardLimitsTest` has the entries. The script passes in all three forms.
 
 **Along the way.** Changing one member of an object with very many members still builds all of them.
+
+**Still open.** The script passed once after the fix. At f5cfc131, with twelve other scripts on the machine, no node exited, but the statement got `57P03`. That was seen once, and has not been traced. A guess: a loop that works on one large value for long enough counts as blocked, and gives up the lead.
