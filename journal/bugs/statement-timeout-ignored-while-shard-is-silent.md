@@ -7,6 +7,6 @@
 **Cause.** A cancel only set a flag and told the same silent shard. Nothing woke the waiting connection.
 
 **Fix.** A cancel ends the wait for any query, read point or statement in a transaction. Undoing the statement may add a second or two.
-It does not end the wait for a commit, a lone write on one shard included, since the outcome would be unknown. Nor does it end the gateway's own requests for the schema or for a block of a counter.
+It does not end the wait for a commit, since the outcome would be unknown. Lone writes [came later](lone-write-outlasts-its-timeout-on-a-silent-shard.md).
 
 **Test.** `CommitProtocolTest.aCancelEndsTheWaitForAShardThatDoesNotAnswer`.

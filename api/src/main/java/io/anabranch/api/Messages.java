@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +28,10 @@ public final class Messages {
   }
 
   /** Approves the diff that has this revision, or without one the diff that was requested. */
-  public record Approve(@Nullable Long revision) {}
+  public record Approve(@JsonDeserialize(using = NamingNumber.class) @Nullable Long revision) {}
 
   /** Names the merge that a command is meant for. Without an id, that is the branch's latest. */
-  public record Target(@Nullable Long id) {
+  public record Target(@JsonDeserialize(using = NamingNumber.class) @Nullable Long id) {
     public static final Target LATEST = new Target(null);
   }
 
@@ -40,7 +41,10 @@ public final class Messages {
    * @param keepSeconds for how long after the swap it can be reverted; null for 30 minutes
    * @param id as in {@link Target}
    */
-  public record Apply(boolean postponeSwap, @Nullable Long keepSeconds, @Nullable Long id) {
+  public record Apply(
+      boolean postponeSwap,
+      @Nullable Long keepSeconds,
+      @JsonDeserialize(using = NamingNumber.class) @Nullable Long id) {
     public Apply(boolean postponeSwap, @Nullable Long keepSeconds) {
       this(postponeSwap, keepSeconds, null);
     }
@@ -57,7 +61,10 @@ public final class Messages {
    * @param discardNewData whether what was written to added columns and tables may be lost
    * @param id as in {@link Target}
    */
-  public record Revert(@Nullable List<String> fill, boolean discardNewData, @Nullable Long id) {
+  public record Revert(
+      @Nullable List<String> fill,
+      boolean discardNewData,
+      @JsonDeserialize(using = NamingNumber.class) @Nullable Long id) {
     public static final Revert PLAIN = new Revert(null, false);
 
     public Revert(@Nullable List<String> fill, boolean discardNewData) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +66,10 @@ final class Route implements LeaderFinder.Listener {
   }
 
   <R> CompletableFuture<R> call(
-      Function<Boolean, ? extends Request<R>> request, Duration patience) {
-    var call = new Call<R>(request, patience);
+      Function<Boolean, ? extends Request<R>> request,
+      Duration patience,
+      BooleanSupplier withdrawn) {
+    var call = new Call<R>(request, patience, withdrawn);
     Runnable send;
     synchronized (this) {
       calls.add(call);
@@ -122,7 +125,10 @@ final class Route implements LeaderFinder.Listener {
         slow |= now - call.firstSentNanos > SLOW_NANOS;
         if (call.target == null) {
           refused = true;
-          actions.add(now - call.deadlineNanos >= 0 ? call.giveUp() : call.nextTry());
+          boolean over =
+              now - call.deadlineNanos >= 0
+                  || (!call.mayHaveArrived && call.withdrawn.getAsBoolean());
+          actions.add(over ? call.giveUp() : call.nextTry());
         }
       }
       Way present = way;
@@ -154,6 +160,7 @@ final class Route implements LeaderFinder.Listener {
   private final class Call<R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     final Function<Boolean, ? extends Request<R>> request;
+    final BooleanSupplier withdrawn;
     final long firstSentNanos;
     final long deadlineNanos;
 
@@ -171,8 +178,12 @@ final class Route implements LeaderFinder.Listener {
     boolean mayHaveArrived;
     String problem = "";
 
-    Call(Function<Boolean, ? extends Request<R>> request, Duration patience) {
+    Call(
+        Function<Boolean, ? extends Request<R>> request,
+        Duration patience,
+        BooleanSupplier withdrawn) {
       this.request = request;
+      this.withdrawn = withdrawn;
       this.tryNanos = Math.max(SHORTEST_TRY_NANOS, patience.toNanos() / 10);
       this.firstSentNanos = scheduler.nanos();
       this.deadlineNanos = firstSentNanos + patience.toNanos();

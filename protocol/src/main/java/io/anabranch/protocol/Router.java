@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -86,7 +87,16 @@ public final class Router {
   /** Sends a request that is made for each try, given whether an earlier copy may have arrived. */
   public <R> CompletableFuture<R> callWith(
       int shard, Function<Boolean, ? extends Request<R>> request, Duration patience) {
-    return routes.get(shard).call(request, patience);
+    return callWith(shard, request, patience, () -> false);
+  }
+
+  /** Like that, but a request that is withdrawn before any copy can have arrived is given up. */
+  public <R> CompletableFuture<R> callWith(
+      int shard,
+      Function<Boolean, ? extends Request<R>> request,
+      Duration patience,
+      BooleanSupplier withdrawn) {
+    return routes.get(shard).call(request, patience, withdrawn);
   }
 
   /** Sends a request that only one replica can answer, and repeats it a few times at most. */

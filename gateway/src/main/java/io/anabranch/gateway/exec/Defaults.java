@@ -24,7 +24,10 @@ public final class Defaults {
                   .session()
                   .services()
                   .counters()
-                  .next(execution.session().databaseId(), column));
+                  .next(
+                      execution.session().databaseId(),
+                      column,
+                      execution.session().cancellation()));
     }
     return column.defaultValue() == null
         ? new Expr.Constant(column.type(), null)

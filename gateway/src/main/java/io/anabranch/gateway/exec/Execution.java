@@ -41,8 +41,7 @@ public final class Execution implements AutoCloseable {
     this.slots = slots;
     this.parameterCount = parameters.size();
     this.values = parameters.toArray(new Object[slots.size()]);
-    this.environment =
-        session.work().environment().ofStatement(session.services().scheduler().epochMillis());
+    this.environment = session.work().statementEnvironment();
     this.memory = session.services().memory().open();
     this.frame =
         new Frame(Formula.NO_ROW, new SlotValues(), environment)

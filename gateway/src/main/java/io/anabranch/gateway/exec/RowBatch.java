@@ -13,6 +13,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.client.Rows;
 import io.anabranch.protocol.sql.Arguments;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,17 +134,24 @@ public final class RowBatch {
   }
 
   /**
-   * Returns what the shards returned for this batch: in the order of insertion, as clients expect,
-   * unless rows were skipped.
+   * Returns what the shards returned for this batch: in the order of insertion, as clients expect.
    */
   public RowSource returned(Execution execution, Result result) {
-    if (result.count() != size() || result.streams().size() < 2) {
+    if (result.streams().size() < 2) {
       return ShardStep.rows(execution, result, RowOrder.NONE);
     }
     List<Integer> shards = shardOfEachRow.stream().distinct().sorted().toList();
     Iterator<Integer> order = shardOfEachRow.iterator();
     return execution.owning(
-        () -> order.hasNext() ? result.streams().get(shards.indexOf(order.next())).next() : null,
+        () -> {
+          while (order.hasNext()) {
+            Rows stream = result.streams().get(shards.indexOf(order.next()));
+            if (!stream.skipGap()) {
+              return stream.next();
+            }
+          }
+          return null;
+        },
         result::close);
   }
 

@@ -101,6 +101,9 @@ final class Conversation implements AutoCloseable {
       }
     } finally {
       session.cancellation().finish();
+      if (type == 'Q' || type == 'E' || type == 'S') {
+        work.commandEnded();
+      }
     }
     if (type == 'Q' || type == 'S' || type == 'F') {
       ready();

@@ -49,6 +49,7 @@ final class PlanRunner {
     if (!(statement.statement() instanceof SessionStatement.Show)) {
       session.isolation().statementStarts(alone);
     }
+    session.advisoryLocks().statementStarts();
     return IndexWait.around(session, () -> tryToStart(portal, statement, alone, startNanos));
   }
 
@@ -61,6 +62,7 @@ final class PlanRunner {
         plan = typed.planFor(portal.parameters.arrayLengths(plan), session);
       }
       int mark = work.mark();
+      Runnable restoreSettings = work.settingsRestorer();
       try {
         Portal.Started started = attempt(portal, statement, plan, alone);
         if (plan.usesTables()) {
@@ -79,14 +81,21 @@ final class PlanRunner {
                 ? tries < TRIES_FOR_MOVED_ROWS
                 : tries < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
         if (StatementRequests.isIndexUnfinished(e)) {
-          work.undoTo(mark);
+          undo(mark, restoreSettings);
         }
         if (!again) {
           throw e;
         }
       }
-      work.undoTo(mark);
+      undo(mark, restoreSettings);
     }
+  }
+
+  /** Takes back a run's writes, and what its functions did to the session. */
+  private void undo(int mark, Runnable restoreSettings) {
+    work.undoTo(mark);
+    restoreSettings.run();
+    session.advisoryLocks().statementStartsAgain();
   }
 
   /** Returns whether the error is one of SQL's data exceptions. */

@@ -1,5 +1,9 @@
 package io.anabranch.gateway.session;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -32,9 +36,33 @@ public final class AdvisoryLocks {
   private final ShardSession shards;
   private final Map<List<Object>, Held> held = new HashMap<>();
 
+  /** How often each lock was held when the running statement began. */
+  private Map<List<Object>, Integer> atStart = Map.of();
+
+  /** What the statement unlocked before it had to start again, which cannot be taken back. */
+  private final Multiset<List<Object>> unlockedAlready = HashMultiset.create();
+
   AdvisoryLocks(Session session, ShardSession shards) {
     this.session = session;
     this.shards = shards;
+  }
+
+  public void statementStarts() {
+    atStart = held.isEmpty() ? Map.of() : Map.copyOf(Maps.transformValues(held, Held::times));
+    unlockedAlready.clear();
+  }
+
+  /** Makes the statement's next run count each of its locks and unlocks only once. */
+  public void statementStartsAgain() {
+    unlockedAlready.clear();
+    for (List<Object> key : Sets.union(held.keySet(), atStart.keySet()).immutableCopy()) {
+      int gained =
+          (held.containsKey(key) ? held.get(key).times() : 0) - atStart.getOrDefault(key, 0);
+      for (; gained > 0; gained--) {
+        unlock(key);
+      }
+      unlockedAlready.add(key, -gained);
+    }
   }
 
   public boolean lockForTransaction(List<Object> key, boolean wait) {
@@ -66,6 +94,9 @@ public final class AdvisoryLocks {
 
   /** Returns whether the session held the lock. */
   public boolean unlock(List<Object> key) {
+    if (unlockedAlready.remove(key)) {
+      return true;
+    }
     Held lock = held.remove(key);
     if (lock == null) {
       return false;
@@ -115,6 +146,7 @@ public final class AdvisoryLocks {
   public void unlockAll() {
     held.values().forEach(lock -> lock.transaction().rollback());
     held.clear();
+    unlockedAlready.clear();
   }
 
   private static FatalException lost(@Nullable String detail) {

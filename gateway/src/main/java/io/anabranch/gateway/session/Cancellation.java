@@ -20,7 +20,7 @@ public final class Cancellation {
   private boolean running;
   private long timedStatements;
   private @Nullable CompletableFuture<Void> timeout;
-  private @Nullable CompletableFuture<Void> pause;
+  private @Nullable CompletableFuture<?> pause;
   private volatile @Nullable String reason;
 
   Cancellation(ShardSession shards, Scheduler scheduler) {
@@ -93,13 +93,18 @@ public final class Cancellation {
 
   /** Waits, unless the statement is cancelled first. */
   public void sleep(Duration time) {
-    CompletableFuture<Void> timer = scheduler.after(time);
+    await(scheduler.after(time));
+  }
+
+  /** Waits for a future, which is cancelled if the statement is. */
+  <T> T await(CompletableFuture<T> future) {
     synchronized (this) {
-      pause = timer;
+      pause = future;
     }
     check();
-    scheduler.await(timer.exceptionally(_ -> null));
+    scheduler.await(future.handle((_, _) -> null));
     check();
+    return scheduler.await(future);
   }
 
   private void stopTimer() {

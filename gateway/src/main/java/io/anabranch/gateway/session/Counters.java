@@ -12,8 +12,8 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Hands out the values of serial and identity columns, from blocks leased from a shard.
@@ -31,7 +31,7 @@ public final class Counters {
 
   /** A run of ordinals: the nth value of a column is start + n * increment. */
   private static final class Block {
-    final ReentrantLock lock = new ReentrantLock();
+    CompletableFuture<?> lease = CompletableFuture.completedFuture(null);
     long next;
     long end;
     long size;
@@ -48,10 +48,10 @@ public final class Counters {
     this.scheduler = scheduler;
   }
 
-  public long next(DatabaseId database, Column column) {
+  public long next(DatabaseId database, Column column, Cancellation cancellation) {
     Column.Identity identity = Objects.requireNonNull(column.identity());
     Key key = new Key(database, column.id(), column.type());
-    return value(column, identity, nextOrdinal(key, identity));
+    return value(column, identity, nextOrdinal(key, identity, cancellation));
   }
 
   /** Returns the nth value, from 0, that a counter gives if nothing is skipped. */
@@ -97,30 +97,46 @@ public final class Counters {
     blocks.remove(new Key(database, column.id(), column.type()));
   }
 
-  private long nextOrdinal(Key key, Column.Identity identity) {
+  private long nextOrdinal(Key key, Column.Identity identity, Cancellation cancellation) {
     Block block = blocks.computeIfAbsent(key, _ -> new Block());
-    block.lock.lock();
-    try {
-      if (block.next == block.end) {
-        boolean busy =
-            block.size > 0
-                && scheduler.nanos() - block.leasedAtNanos < BUSY_NANOS
-                && key.type().kind() != Type.Kind.SMALLINT;
-        block.size =
-            busy
-                ? Math.min(4 * block.size, LARGEST_BLOCK)
-                : Math.max(block.size / 2, SMALLEST_BLOCK);
-        block.next =
-            cluster
-                .database(key.database())
-                .lease(key.column().value(), firstOrdinal(asItIs(key), identity), block.size);
-        block.end = block.next + block.size;
-        block.leasedAtNanos = scheduler.nanos();
+    while (true) {
+      CompletableFuture<?> lease;
+      synchronized (block) {
+        if (block.next < block.end) {
+          return block.next++;
+        }
+        if (block.lease.isDone()) {
+          block.lease = lease(key, identity, block);
+        }
+        lease = block.lease;
       }
-      return block.next++;
-    } finally {
-      block.lock.unlock();
+      cancellation.await(lease.copy());
     }
+  }
+
+  /** Fills a block on a thread of its own, so that each statement that waits can be cancelled. */
+  private CompletableFuture<?> lease(Key key, Column.Identity identity, Block block) {
+    boolean busy =
+        block.size > 0
+            && scheduler.nanos() - block.leasedAtNanos < BUSY_NANOS
+            && key.type().kind() != Type.Kind.SMALLINT;
+    long size =
+        busy ? Math.min(4 * block.size, LARGEST_BLOCK) : Math.max(block.size / 2, SMALLEST_BLOCK);
+    return scheduler.spawnVirtual(
+        "counter-lease",
+        () -> {
+          long first =
+              cluster
+                  .database(key.database())
+                  .lease(key.column().value(), firstOrdinal(asItIs(key), identity), size);
+          synchronized (block) {
+            block.next = first;
+            block.end = first + size;
+            block.size = size;
+            block.leasedAtNanos = scheduler.nanos();
+          }
+          return first;
+        });
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,10 @@ public final class SchemaChanges {
   private static final int POLL_MILLIS = 250;
   private static final Duration CALL_TIME = Duration.ofSeconds(5);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** The catalog elects a new leader in less. */
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private static final Duration NOTICE_GAP = Duration.ofSeconds(2);
 
@@ -58,14 +63,14 @@ public final class SchemaChanges {
 
     long lastNotice = scheduler.nanos();
     for (boolean begun = false; ; begun = true) {
-      DdlRequests.DdlProgress progress = ask(run, begun);
+      DdlRequests.DdlProgress progress = ask(session, run, begun);
       if (progress.finished()) {
         return progress.notices();
       }
       if (session.cancellation().requested()) {
-        ask(new DdlRequests.CancelDdl(id, session.databaseId()), true);
+        ask(session, new DdlRequests.CancelDdl(id, session.databaseId()), true);
       } else if (rider != null && progress.boarding() != null) {
-        board(run, rider, progress.boarding());
+        board(session, run, rider, progress.boarding());
       } else if (progress.rowsTotal() > 0
           && scheduler.nanos() - lastNotice > NOTICE_GAP.toNanos()) {
         lastNotice = scheduler.nanos();
@@ -82,27 +87,52 @@ public final class SchemaChanges {
   }
 
   private void board(
-      DdlRequests.RunDdl run, Consumer<DdlRequests.Boarding> rider, DdlRequests.Boarding boarding) {
+      Session session,
+      DdlRequests.RunDdl run,
+      Consumer<DdlRequests.Boarding> rider,
+      DdlRequests.Boarding boarding) {
     try {
       rider.accept(boarding);
     } catch (RuntimeException e) {
-      abandon(run, e);
+      abandon(session, run, e);
       throw e;
     }
     Failpoints.reach("ddl.rows-prepared");
-    ask(new DdlRequests.RiderPrepared(run.id(), run.database()), true);
+    ask(session, new DdlRequests.RiderPrepared(run.id(), run.database()), true);
     Failpoints.reach("ddl.rows-announced");
   }
 
   /**
    * The change can never swap without its rider, so this only frees the rows and the queue early.
    */
-  private void abandon(DdlRequests.RunDdl run, RuntimeException cause) {
+  private void abandon(Session session, DdlRequests.RunDdl run, RuntimeException cause) {
     try {
-      ask(new DdlRequests.CancelDdl(run.id(), run.database()), true);
+      ask(session, new DdlRequests.CancelDdl(run.id(), run.database()), true);
     } catch (SqlException e) {
       cause.addSuppressed(e);
     }
+  }
+
+  /** An outage of the catalog may stall this DDL, but not those who need the rows beside it. */
+  private <R> R ask(Session session, Request<R> request, boolean begun) {
+    var over = new AtomicBoolean();
+    repeatUntil(over, SILENCE, session.work().givingWay());
+    try {
+      return ask(request, begun);
+    } finally {
+      over.set(true);
+    }
+  }
+
+  private void repeatUntil(AtomicBoolean over, Duration delay, Runnable action) {
+    scheduler
+        .after(delay)
+        .thenRun(() -> {
+          if (!over.get()) {
+            action.run();
+            repeatUntil(over, Duration.ofMillis(POLL_MILLIS), action);
+          }
+        });
   }
 
   <R> R ask(Request<R> request, boolean begun) {

@@ -67,7 +67,8 @@ public enum Setting {
   TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Setting::onOrOff);
 
   private static final java.util.regex.Pattern TIME =
-      java.util.regex.Pattern.compile("\\s*(\\d{1,9})\\s*(ms|s|min|h|d)?\\s*");
+      java.util.regex.Pattern.compile(
+          "\\s*(\\d{1,10}(?:\\.\\d{0,20})?|\\.\\d{1,20})\\s*(us|ms|s|min|h|d)?\\s*");
 
   /** Gives a value as SHOW prints it, or null if it is not supported. */
   @com.google.errorprone.annotations.Immutable
@@ -126,19 +127,22 @@ public enum Setting {
     if (!parts.matches()) {
       throw invalid(value, "a time such as 500ms or 10s");
     }
-    long amount = Long.parseLong(parts.group(1));
-    Duration time =
-        switch (Objects.requireNonNullElse(parts.group(2), "ms")) {
-          case "s" -> Duration.ofSeconds(amount);
-          case "min" -> Duration.ofMinutes(amount);
-          case "h" -> Duration.ofHours(amount);
-          case "d" -> Duration.ofDays(amount);
-          default -> Duration.ofMillis(amount);
+    double amount = Double.parseDouble(parts.group(1));
+    // As in PostgreSQL, a fraction is rounded to the next smaller unit.
+    double millis =
+        switch (Objects.requireNonNullElse(parts.group(2), "")) {
+          case "us" -> amount / 1000;
+          case "ms" -> Math.rint(amount * 1000) / 1000;
+          case "s" -> amount * 1000;
+          case "min" -> Math.rint(amount * 60) * 1000;
+          case "h" -> Math.rint(amount * 60) * 60_000;
+          case "d" -> Math.rint(amount * 24) * 3_600_000;
+          default -> amount;
         };
-    if (time.toMillis() > Integer.MAX_VALUE) {
+    if (Math.rint(millis) > Integer.MAX_VALUE) {
       throw invalid(value, "a time under 24 days");
     }
-    return time;
+    return Duration.ofMillis((long) Math.rint(millis));
   }
 
   private static String time(String value) {

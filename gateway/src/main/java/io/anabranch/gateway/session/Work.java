@@ -71,6 +71,7 @@ public final class Work {
   private Status status = Status.IDLE;
   private @Nullable Transaction transaction;
   private @Nullable Environment environment;
+  private @Nullable Long commandStartMillis;
   private boolean wroteRows;
 
   /** The oldest schema in which it has used a table. Plain reads begin no transaction on shards. */
@@ -137,11 +138,28 @@ public final class Work {
   public Environment environment() {
     String zone = current.get(Setting.TIME_ZONE);
     if (environment == null) {
-      environment = Environment.at(session.services().scheduler().epochMillis(), zone);
+      environment = Environment.at(commandStart(), zone);
     } else if (!environment.timeZone().equals(zone)) {
       environment = new Environment(environment.now(), zone);
     }
     return environment;
+  }
+
+  /** Returns {@link #environment}, with what statement_timestamp() gives until the command ends. */
+  public Environment statementEnvironment() {
+    return environment().ofStatement(commandStart());
+  }
+
+  /** Notes the end of a query string or an Execute. */
+  public void commandEnded() {
+    commandStartMillis = null;
+  }
+
+  private long commandStart() {
+    if (commandStartMillis == null) {
+      commandStartMillis = session.services().scheduler().epochMillis();
+    }
+    return commandStartMillis;
   }
 
   /** Returns whether a statement that ran now would be all of its transaction so far. */
@@ -185,6 +203,16 @@ public final class Work {
     } else {
       transaction().rollbackTo(mark);
     }
+  }
+
+  /** Returns what puts the settings back as they are now. */
+  public Runnable settingsRestorer() {
+    Settings currentNow = current;
+    Settings lastingNow = lasting;
+    return () -> {
+      use(currentNow);
+      lasting = lastingNow;
+    };
   }
 
   /** Notes that a statement has used tables, so that the client may hold values of this schema. */
@@ -387,6 +415,10 @@ public final class Work {
       transaction = null;
       Objects.requireNonNull(rider).arrived();
     }
+  }
+
+  Runnable givingWay() {
+    return transaction == null ? () -> {} : transaction.givingWay();
   }
 
   private void use(Settings settings) {

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,30 @@ public final class ArrayLiterals {
           "\\G\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<bare>[^\",{}\\\\]++))(?<end>,|\\z)",
           Pattern.DOTALL);
 
+  /** The subscripts, as in {@code [0:1]={7,8}}. Nothing that takes an array here looks at them. */
+  private static final Pattern BOUNDS =
+      Pattern.compile(
+          "\\s*+\\[(?:(?<first>[-+]?\\d{1,9}):)?(?<last>[-+]?\\d{1,9})](?<further>(?:\\[[-+:\\d]*+])*+)\\s*+=");
+
   private ArrayLiterals() {}
 
   public static List<@Nullable String> elements(String literal, int most) {
-    String text = literal.strip();
+    Matcher bounds = BOUNDS.matcher(literal);
+    if (!bounds.lookingAt()) {
+      return elementsOf(literal.strip(), most);
+    }
+    if (!bounds.group("further").isEmpty()) {
+      throw SqlException.unsupported("an array of several dimensions");
+    }
+    List<@Nullable String> elements = elementsOf(literal.substring(bounds.end()).strip(), most);
+    long first = Long.parseLong(Objects.requireNonNullElse(bounds.group("first"), "1"));
+    if (elements.isEmpty() || Long.parseLong(bounds.group("last")) - first + 1 != elements.size()) {
+      throw malformed();
+    }
+    return elements;
+  }
+
+  private static List<@Nullable String> elementsOf(String text, int most) {
     if (!text.startsWith("{") || !text.endsWith("}")) {
       throw malformed();
     }

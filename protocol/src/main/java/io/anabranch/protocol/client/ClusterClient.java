@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
 
 /** A gateway's way into one cluster's shards. Any thread may use it, and its methods block. */
 public final class ClusterClient {
@@ -136,8 +137,12 @@ public final class ClusterClient {
    * the shard could not tell a repeated request from one whose outcome it has forgotten.
    */
   Seen seen(int shard) {
+    return seen(shard, this::await);
+  }
+
+  Seen seen(int shard, Function<CompletableFuture<Seen>, Seen> waiting) {
     if (scheduler.nanos() - staleAtNanos.get(shard) >= 0) {
-      saw(shard, await(router.call(shard, new ReadSeen())));
+      saw(shard, waiting.apply(router.call(shard, new ReadSeen())));
     }
     return new Seen(cutId.get(), logIndexes.get(shard), stamp.get());
   }

@@ -2,6 +2,7 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Reply.Page;
+import io.anabranch.protocol.sql.Tuple;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public final class Rows {
 
   /** Returns the next row, or null after the last. */
   public @Nullable List<@Nullable Object> next() {
+    while (skipGap()) {
+      // Only an insert has gaps, and it has only one page.
+    }
     while (next == page.rows().size()) {
       if (cursor == null || !page.more()) {
         return null;
@@ -28,6 +32,14 @@ public final class Rows {
       next = 0;
     }
     return page.rows().get(next++).decode(types);
+  }
+
+  /** Steps over the place of a row that an insert skipped, if that comes next. */
+  public boolean skipGap() {
+    boolean gap =
+        !types.isEmpty() && next < page.rows().size() && page.rows().get(next).equals(Tuple.GAP);
+    next += gap ? 1 : 0;
+    return gap;
   }
 
   void close() {

@@ -214,15 +214,9 @@ public final class ShardSession {
   }
 
   private Result autocommit(Plan plan, int shard, Arguments arguments) {
-    Seen seen = cluster.seen(shard);
+    Seen seen = cluster.seen(shard, cancellation::await);
     TransactionId id = cluster.slots().take();
-    Answer answer;
-    cancellation.watch(id, List.of(shard));
-    try {
-      answer = awaitAutocommit(id, shard, statement(plan, arguments, id), seen);
-    } finally {
-      cancellation.unwatch();
-    }
+    Answer answer = awaitAutocommit(id, shard, statement(plan, arguments, id), seen);
     if (answer.large()) {
       cluster.awaitDrain(shard, id);
     }
@@ -240,6 +234,8 @@ public final class ShardSession {
       Seen seenAtFirst = seen;
       Answer answer =
           awaitCommit(
+              id,
+              shard,
               started || repeated.get(),
               cluster
                   .router()
@@ -251,11 +247,11 @@ public final class ShardSession {
                         }
                         return new Autocommit(id, statement, seenAtFirst, repeated.get());
                       },
-                      Router.PATIENCE));
+                      Router.PATIENCE,
+                      cancellation::requested));
       cluster.saw(shard, answer.seen());
       if (answer.reply() instanceof Reply.Running) {
         started = true;
-        cancellation.repeat();
       } else if (!(answer.reply() instanceof Reply.Forgotten)) {
         return answer;
       } else if (started || repeated.get()) {
@@ -267,13 +263,16 @@ public final class ShardSession {
   }
 
   /** Waits for a call that may commit. */
-  private <R> R awaitCommit(boolean sentBefore, CompletableFuture<R> call) {
+  private <R> R awaitCommit(
+      TransactionId id, int shard, boolean sentBefore, CompletableFuture<R> call) {
     try {
-      return cluster.scheduler().await(call);
+      return cancellation.awaitOutcome(id, shard, call);
     } catch (CallException e) {
-      throw sentBefore || e instanceof CallException.OutcomeUnknown
-          ? Errors.unknownOutcome(e.getMessage())
-          : Errors.unavailable(e);
+      if (sentBefore || e instanceof CallException.OutcomeUnknown) {
+        throw Errors.unknownOutcome(e.getMessage());
+      }
+      cancellation.check();
+      throw Errors.unavailable(e);
     }
   }
 

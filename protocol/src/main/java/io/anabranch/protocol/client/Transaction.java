@@ -18,6 +18,7 @@ import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.GiveWay;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Rewind;
@@ -325,6 +326,12 @@ public final class Transaction {
     calls.forEach(cluster::await);
   }
 
+  /** Returns what any thread can run to have it fail on each shard where it holds another up. */
+  public Runnable givingWay() {
+    List<Integer> shards = List.copyOf(parts.keySet());
+    return () -> shards.forEach(shard -> cluster.router().call(shard, new GiveWay(id), UNDO_WAIT));
+  }
+
   /** Ends a transaction that has committed with its switch. */
   public void arrived() {
     var receipts = new ArrayList<CompletableFuture<Map.Entry<Integer, Long>>>();
@@ -449,7 +456,6 @@ public final class Transaction {
       Map<Integer, CompletableFuture<Answer>> calls) {
     var pages = new ArrayList<Page>(requests.size());
     ResultRoom.Share room = cluster.resultRoom().forWrite();
-    session.cancellation().watch(id, requests.keySet());
     try {
       long rows = 0;
       for (var entry : requests.entrySet()) {
@@ -467,8 +473,6 @@ public final class Transaction {
       room.close();
       rollbackTo(number - 1);
       throw e;
-    } finally {
-      session.cancellation().unwatch();
     }
     return Result.of(plan, pages, room);
   }
@@ -500,6 +504,10 @@ public final class Transaction {
     part.ahead = answer.ahead();
     if (part.ahead) {
       session.earlierWriters().add(id, shard);
+    }
+    if (plan.operation() instanceof Operation.Advisory && page.count() == 0) {
+      // It has left nothing to keep, so a copy that was saved before it is still whole.
+      return page;
     }
     part.keepThrough = request.step().number();
     if (page.count() > 0 || locksEachRow(plan, request.statement().arguments())) {

@@ -239,8 +239,18 @@ public final class StatementRequests {
    */
   public record AwaitEarlierWriters(TransactionId transaction) implements Request<Done> {}
 
-  /** Fails the transaction's running statement with 57014, unless it is already committing. */
+  /**
+   * Fails an {@link Autocommit} with 57014, unless it is already committing. A statement in a
+   * transaction is stopped by {@link Rewind}, whose step keeps a late copy from stopping the next
+   * one.
+   */
   public record Interrupt(TransactionId transaction) implements Request<Done> {}
+
+  /**
+   * Fails a transaction if another waits for one of its locks. Its gateway sends this while the
+   * transaction's DDL waits for a catalog that does not answer.
+   */
+  public record GiveWay(TransactionId transaction) implements Request<Done> {}
 
   /**
    * Waits a while for a large transaction that has committed to be drained, which frees its locks.

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Some values, laid out as a stored row, so that a table's fields are copied into it as they are.
  */
 public record Tuple(Bytes row) {
+  /** Stands among an insert's results for a row that it skipped. Any value takes a byte or more. */
+  public static final Tuple GAP = new Tuple(Bytes.EMPTY);
+
   private static final int OVERHEAD_BYTES = 72;
 
   public static Tuple of(List<Type> types, List<@Nullable Object> values) {

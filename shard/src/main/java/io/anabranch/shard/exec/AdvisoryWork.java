@@ -29,6 +29,9 @@ final class AdvisoryWork {
     this.transaction = transaction;
     this.statement = statement;
     this.operation = operation;
+    if (operation.purpose() == Advisory.Purpose.SESSION) {
+      transaction.saveState().markSessionLock();
+    }
   }
 
   int taken() {

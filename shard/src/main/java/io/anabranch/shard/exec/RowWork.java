@@ -86,6 +86,10 @@ final class RowWork {
       count++;
       return true;
     }
+    if (returns) {
+      weigh(Tuple.GAP.weight());
+      results.add(Tuple.GAP);
+    }
     // DO UPDATE keeps the row that was in its way locked, even if its condition passes that by.
     return onConflict != null && !onConflict.assignments().isEmpty();
   }

@@ -44,10 +44,13 @@ public final class Succession {
     this.saves = transactions.saves();
   }
 
-  /** Completes once a step's result may be told. A leader that is leaving saves it first. */
+  /**
+   * Completes once a step's result may be told. A leader that is leaving saves it first, and every
+   * leader saves a session's lock, whose loss would end the connection.
+   */
   public CompletableFuture<Void> stepFinished(ShardTransaction transaction) {
     transaction.saveState().stepFinished();
-    if (leavingTicks == 0) {
+    if (leavingTicks == 0 && !transaction.saveState().isOfSessionLock()) {
       return CompletableFuture.completedFuture(null);
     }
     if (saves.isBehind(transaction)) {

@@ -124,6 +124,10 @@ public final class LeaderEndpoints {
 
     serve(StatementRequests.Ride.class, gateways, (leader, request) -> leader.riders.ride(request));
     serveAtOnce(
+        StatementRequests.GiveWay.class,
+        gateways,
+        (leader, request) -> leader.riders.giveWay(request));
+    serveAtOnce(
         StatementRequests.KeepAlive.class,
         gateways,
         (leader, request) -> leader.statements.keepAlive(request));

@@ -2,12 +2,15 @@ package io.anabranch.shard.switching;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
+import io.anabranch.protocol.sql.StatementRequests.GiveWay;
 import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.commit.Cuts;
@@ -65,6 +68,28 @@ public final class Riders {
               request.step(), new Prepared.Rider(request.switchId(), rows, false));
         })
         .thenApply(_ -> Done.DONE);
+  }
+
+  /** Gives up a transaction whose DDL is stuck, prepared or not, if it holds another up. */
+  public Done giveWay(GiveWay request) {
+    TransactionId id = request.transaction();
+    ShardTransaction transaction = transactions.find(id);
+    if (transaction == null || !transactions.locks().isWaitedFor(transaction)) {
+      return Done.DONE;
+    }
+    Prepared record = term.state().prepared().get(id);
+    if (transaction.stage() == ShardTransaction.Stage.OPEN) {
+      transactions.doom(
+          transaction,
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the transaction was rolled back because the catalog does not answer",
+              "Another transaction was waiting for its rows.",
+              "Run the transaction again."));
+    } else if (record != null && record.awaitsSwap() && givingUp.add(id)) {
+      giveUp(id, record.database(), Objects.requireNonNull(record.rider()).switchId());
+    }
+    return Done.DONE;
   }
 
   /** Concludes those whose switch has ended here. */

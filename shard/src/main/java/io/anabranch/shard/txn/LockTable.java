@@ -148,7 +148,7 @@ public final class LockTable {
     }
   }
 
-  boolean isWaitedFor(ShardTransaction holder) {
+  public boolean isWaitedFor(ShardTransaction holder) {
     return !queues.isEmpty()
         && holder.locks().stream().anyMatch(held -> queues.containsKey(held.key()));
   }

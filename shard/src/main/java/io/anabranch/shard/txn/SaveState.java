@@ -7,12 +7,28 @@ public final class SaveState {
   private Saves.@Nullable Copy copy;
   private boolean changed;
   private int unchangedTicks;
+  private boolean ofSessionLock;
+  private boolean savedByThisLeader;
 
   SaveState() {}
 
   public void stepFinished() {
-    changed = true;
-    unchangedTicks = 0;
+    if (ofSessionLock) {
+      // Its later steps only ask whether it is still here, but each leader has its own token.
+      changed |= !savedByThisLeader;
+    } else {
+      changed = true;
+      unchangedTicks = 0;
+    }
+  }
+
+  /** Notes that the transaction stands for a session's advisory lock, and does nothing else. */
+  public void markSessionLock() {
+    ofSessionLock = true;
+  }
+
+  public boolean isOfSessionLock() {
+    return ofSessionLock;
   }
 
   /** Counts a tick, and returns how many have passed since the last step. */
@@ -34,6 +50,11 @@ public final class SaveState {
   }
 
   void saved(Saves.Copy latest) {
+    inherited(latest);
+    savedByThisLeader = true;
+  }
+
+  void inherited(Saves.Copy latest) {
     copy = latest;
     changed = false;
   }

@@ -79,7 +79,7 @@ public final class Saves {
 
   /** Fills a new transaction from its copy. Throws if a lock is taken, or if memory is short. */
   void restore(ShardTransaction transaction, SavedTransaction saved, LockTable locks) {
-    transaction.saveState().saved(copyOf(transaction, saved));
+    transaction.saveState().inherited(copyOf(transaction, saved));
     transaction.restoreFrom(saved);
     saved.locks().forEach(held -> locks.acquire(transaction, held.key(), held.step()));
     for (SavedTransaction.Write write : saved.writes()) {
@@ -87,7 +87,7 @@ public final class Saves {
           .writes()
           .put(write.step(), new RowChange(write.table(), write.key(), null, write.row()), 1);
     }
-    transaction.saveState().saved(copyOf(transaction, saved));
+    transaction.saveState().inherited(copyOf(transaction, saved));
   }
 
   private void saveThrough(ShardTransaction transaction, int step) {

@@ -1,8 +1,10 @@
 package io.anabranch.system.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.Failpoint;
+import io.anabranch.testkit.cluster.NodeStatus;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** DDL beside rows: those of its own transaction, whatever dies, and those of other sessions. */
 class DdlAndRowsTest {
@@ -165,6 +168,38 @@ class DdlAndRowsTest {
     }
     change.get();
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM " + table)).containsExactly("1|2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog.switch.planned", "catalog.switch.built"})
+  void rowsThatWaitForASilentCatalogGiveWayToAnotherWriter(String step) throws Exception {
+    String table = "made" + MIGRATIONS.incrementAndGet();
+    List<NodeStatus> catalog =
+        cluster.nodes().stream().filter(node -> node.role().equals("catalog")).toList();
+    Future<?> migration;
+    try (Connection other = cluster.connect(PRODUCTION);
+        Failpoint point = cluster.freezeAt(step)) {
+      migration =
+          threads.submit(() -> {
+            migrate(PRODUCTION, table);
+            return null;
+          });
+      point.awaitReached();
+      catalog.forEach(cluster::pause);
+      Sql.execute(
+          other, "SET lock_timeout = '12s'", "INSERT INTO history VALUES (1, '" + table + "')");
+    } finally {
+      catalog.forEach(cluster::resume);
+    }
+
+    assertThatThrownBy(migration::get)
+        .cause()
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+    assertThat(
+            cluster.query(PRODUCTION, "SELECT id FROM history WHERE migration = '" + table + "'"))
+        .containsExactly("1");
+    Sql.assertFails("42P01", table, () -> cluster.query(PRODUCTION, "SELECT * FROM " + table));
   }
 
   private static void migrate(String database, String table) throws SQLException {

@@ -95,6 +95,29 @@ class SessionsAcrossSwapsTest {
     }
   }
 
+  @Test
+  void aStatementThatIsPlannedAgainLocksUnlocksAndSetsOnce() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE again (k int PRIMARY KEY)",
+          "INSERT INTO again VALUES (1)",
+          "SET application_name = 'a'",
+          "SELECT pg_advisory_lock(2), pg_advisory_lock(2)");
+      merge("again", "ALTER TABLE again ADD extra int");
+      assertThat(
+              Sql.query(
+                  connection,
+                  "SELECT pg_try_advisory_lock(1), pg_advisory_unlock(2),"
+                      + " set_config('application_name', current_setting('application_name') || 'b', false),"
+                      + " (SELECT k FROM again WHERE k = 1)"))
+          .containsExactly("t|t|ab|1");
+      String unlock = "SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)";
+      assertThat(Sql.query(connection, unlock)).containsExactly("t|t");
+      assertThat(Sql.query(connection, unlock)).containsExactly("f|f");
+    }
+  }
+
   /** In each case the gateway's cached schema would give an answer without asking any shard. */
   @Test
   void theFirstStatementAfterAMergeSeesTheNewSchema() throws Exception {

@@ -1,6 +1,7 @@
 package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.anabranch.base.Failpoints;
@@ -8,6 +9,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.ReadPosition;
@@ -19,6 +21,7 @@ import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
+import io.anabranch.protocol.sql.StatementRequests.Interrupt;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -739,5 +743,59 @@ class CommitProtocolTest extends ShardsTest {
             })
         .database(Shards.DATABASE)
         .session();
+  }
+
+  @Test
+  void aCancelThatArrivesLateSparesTheNextStatementOfItsTransaction() {
+    List<Request<?>> interrupts = new CopyOnWriteArrayList<>();
+    ShardSession watched = watching(Interrupt.class, interrupts::add);
+    Transaction holder = session.begin();
+    t.lock(0, 1).count(holder);
+    Transaction transaction = watched.begin();
+    var cancelled = shards.spawn(() -> t.delete(0, 1).count(transaction));
+    untilWaiting(0, 1);
+    watched.cancel();
+    assertThat(stateOf(cancelled::join)).isEqualTo(SqlState.QUERY_CANCELED);
+    watched.clearCancel();
+    untilWaiting(0, 0);
+
+    var next = shards.spawn(() -> t.delete(0, 1).count(transaction));
+    untilWaiting(0, 1);
+    Router late = shards.router(new NodeId("late"), NodeKind.PRODUCTION_GATEWAY);
+    interrupts.forEach(interrupt -> late.ask(0, interrupt));
+    holder.rollback();
+    assertThat(next.join()).isOne();
+  }
+
+  @Test
+  void aCancelledLoneWriteDoesNotOutwaitASilentShard() {
+    var sent = new Semaphore(0);
+    ShardSession watched = watching(Autocommit.class, _ -> sent.release());
+    t.set(0, 1, "v", "11").count(watched);
+    sent.drainPermits();
+    shards.lose((from, to) -> shards.replicas(0).contains(to) && !between(0, 0, from, to));
+    var running = shards.spawn(() -> t.set(0, 1, "v", "12").count(watched));
+    sent.acquireUninterruptibly();
+    watched.cancel();
+
+    assertThat(stateOf(running::join)).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);
+    assertThatThrownBy(running::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            SqlException.class, error -> assertThat(error.detail()).contains("was cancelled"));
+  }
+
+  @Test
+  void aCancelledLoneWriteThatReachedNobodyIsKnownToHaveFailed() {
+    var sent = new Semaphore(0);
+    ShardSession watched = watching(Autocommit.class, _ -> sent.release());
+    t.set(0, 1, "v", "11").count(watched);
+    sent.drainPermits();
+    shards.replicas(0).forEach(shards::stop);
+    var running = shards.spawn(() -> t.set(0, 1, "v", "12").count(watched));
+    sent.acquireUninterruptibly();
+    watched.cancel();
+
+    assertThat(stateOf(running::join)).isEqualTo(SqlState.QUERY_CANCELED);
   }
 }

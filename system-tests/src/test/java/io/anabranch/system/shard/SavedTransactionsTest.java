@@ -3,14 +3,19 @@ package io.anabranch.system.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.Operation.Advisory;
+import io.anabranch.protocol.sql.Plan;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -202,5 +207,29 @@ class SavedTransactionsTest extends ShardsTest {
     long before = shards.status(leader).lastIndex();
     statement.count(transaction);
     shards.until(() -> shards.status(leader).commitIndex() > before);
+  }
+
+  @Test
+  void aSessionsLockOutlivesLostLeadersThoughItIsNeverIdle() {
+    Transaction holder = session.begin();
+    List<Bytes> key = List.of(Bytes.utf8("key"));
+    assertThat(lockForSession(holder, key)).isOne();
+    for (int round = 0; round < 3; round++) {
+      lockForSession(holder, List.of());
+      shards.loseLeader(0);
+      assertThat(lockForSession(shards.session().begin(), key)).isZero();
+    }
+    lockForSession(holder, List.of());
+    holder.rollback();
+    assertThat(lockForSession(shards.session().begin(), key)).isOne();
+  }
+
+  private long lockForSession(Transaction transaction, List<Bytes> keys) {
+    var plan =
+        new Plan(
+            shards.schema().version(), new Advisory(false, Advisory.Purpose.SESSION), List.of());
+    return new TestTable.Statement(
+            plan, Map.of(0, plan.arguments(List.of(), Environment.DEFAULT).withKeys(keys)))
+        .count(transaction);
   }
 }
