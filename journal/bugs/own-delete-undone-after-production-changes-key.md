@@ -20,7 +20,7 @@ A branch that leaves a hold checks each translated key against the new rows, and
 `branch verify` has a fifth check, `HoldCheck`. It works the identity out afresh from the history, and compares what shows with what should.
 
 Costs: `Overlay` stores the identities, as a trailing field. A branch of 0.2.0 keeps the key that its hidden keys had at the upgrade, since nothing says which rows they meant earlier; a hold that 0.2.0 had already lost stays lost.
-A replica that replays a key-changing merge which its peer applied under 0.2.0 holds the same rows under the other key, so a cluster should be upgraded while no merge is under way.
+Entries that 0.2.0 logged keep its rules: see [replayed-entries-differ-after-the-upgrade](replayed-entries-differ-after-the-upgrade.md).
 
 ## Tests
 

@@ -7,6 +7,7 @@ import io.anabranch.branching.branch.BranchDatabase;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.branch.Quota;
+import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
@@ -164,7 +165,7 @@ public final class BranchRole implements ShardRole {
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     Branch branch = data().branch(id);
     if (branch != null) {
-      branch.write(batch, data().store(), changes);
+      branch.write(batch, data().store(), changes, data().rules());
     }
     return position(id);
   }
@@ -289,6 +290,10 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void startLeading() {
+    if (data().rules() != Rules.CURRENT) {
+      // This comes before all else that the term logs, and fails only if the term ends.
+      var _ = host.shard().propose(new MirrorCommand.Upgrade(Rules.CURRENT).encode());
+    }
     copier.setLeading(true);
     Feeder feeder = new Feeder(host, production, copier);
     leadership =

@@ -38,9 +38,20 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Store store;
   final ShardRole role;
   private volatile boolean withholding;
+  private volatile boolean upgraded;
 
   LoneShard(
       Scheduler scheduler, Storage storage, Path folder, Function<ShardHost, ShardRole> roles) {
+    this(scheduler, storage, folder, roles, true);
+  }
+
+  LoneShard(
+      Scheduler scheduler,
+      Storage storage,
+      Path folder,
+      Function<ShardHost, ShardRole> roles,
+      boolean upgraded) {
+    this.upgraded = upgraded;
     this.scheduler = scheduler;
     this.folder = folder;
     loop = scheduler.loop("shard");
@@ -67,6 +78,16 @@ final class LoneShard implements ShardHost, AutoCloseable {
   /** Applies something as one command. */
   void step(Consumer<Batch> command) {
     run(() -> apply(command));
+  }
+
+  /** Ends the part of the log that an earlier release wrote. */
+  void upgrade() {
+    upgraded = true;
+    run(() -> {
+      role.stopLeading();
+      role.load();
+      role.startLeading();
+    });
   }
 
   /** Keeps any branch from being told meanwhile that it has caught up. */
@@ -162,6 +183,9 @@ final class LoneShard implements ShardHost, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> propose(Bytes command) {
+    if (!upgraded && MirrorCommand.decode(command) instanceof MirrorCommand.Upgrade) {
+      return new CompletableFuture<>();
+    }
     return when(() ->
             !(withholding && MirrorCommand.decode(command) instanceof MirrorCommand.CaughtUp)
                 && has(role.requires(command)))

@@ -76,14 +76,19 @@ final class ShardPair implements AutoCloseable {
 
   /** Returns a pair whose plans, like those of the last release, copy every table that changes. */
   static ShardPair copying(Path folder) {
-    return new ShardPair(folder, false);
+    return new ShardPair(folder, false, true);
+  }
+
+  /** Returns a pair whose branch shard replays a log of 0.2.0, until it is upgraded. */
+  static ShardPair replaying(Path folder) {
+    return new ShardPair(folder, true, false);
   }
 
   ShardPair(Path folder) {
-    this(folder, true);
+    this(folder, true, true);
   }
 
-  private ShardPair(Path folder, boolean keepsRows) {
+  private ShardPair(Path folder, boolean keepsRows, boolean upgraded) {
     this.keepsRows = keepsRows;
     Topology topology =
         new Topology(List.of(List.of(PRODUCTION_NODE)), List.of(List.of(BRANCH_NODE)), List.of());
@@ -103,7 +108,8 @@ final class ShardPair implements AutoCloseable {
             storage,
             folder.resolve("b"),
             host ->
-                new BranchRole(host, network.join(BRANCH_NODE, NodeKind.BRANCH_SHARD), topology));
+                new BranchRole(host, network.join(BRANCH_NODE, NodeKind.BRANCH_SHARD), topology),
+            upgraded);
   }
 
   <R> R ask(Request<R> request) {

@@ -220,7 +220,7 @@ public record Branch(
   }
 
   /** Applies a commit made on the branch. Only the overlay is written. */
-  public void write(Batch batch, StoreReader store, List<RowChange> changes) {
+  public void write(Batch batch, StoreReader store, List<RowChange> changes, Rules rules) {
     Map<TableId, HiddenKeys> hidden = new HashMap<>();
     for (RowChange change : changes) {
       TreeId rows = overlay.rows().placement(change.table()).rows();
@@ -228,9 +228,13 @@ public record Branch(
       if (before != null || change.after() != null) {
         batch.write(rows, change.key(), before, change.after());
       }
-      hidden
-          .computeIfAbsent(change.table(), table -> new HiddenKeys(this, table, store))
-          .note(batch, change, before != null);
+      if (rules == Rules.FIRST) {
+        FirstHolds.note(batch, store, this, change);
+      } else {
+        hidden
+            .computeIfAbsent(change.table(), table -> new HiddenKeys(this, table, store))
+            .note(batch, change, before != null);
+      }
     }
   }
 }

@@ -336,6 +336,9 @@ public final class BranchDraft {
             catchUp,
             planned,
             keepsRows ? true : null);
+    if (context.rules() == Rules.FIRST) {
+      return FirstHolds.settle(context, original, next, identities.carriedByRows()::add);
+    }
     next = next.with(identities.settle(original, next), planned);
     return planned == null ? next : next.with(next.overlay(), identities.plan(next, planned));
   }

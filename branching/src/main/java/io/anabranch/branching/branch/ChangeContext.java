@@ -55,6 +55,10 @@ public record ChangeContext(
         });
   }
 
+  Rules rules() {
+    return history.rules();
+  }
+
   TablePlanner livePlanner(boolean keepsRows) {
     return new TablePlanner(new Placer(draft::derive), complete, keepsRows);
   }

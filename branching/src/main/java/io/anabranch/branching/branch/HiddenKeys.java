@@ -206,7 +206,7 @@ final class HiddenKeys {
     return store.tree(tree, null);
   }
 
-  private void hide(Batch batch, Bytes key) {
+  void hide(Batch batch, Bytes key) {
     if (batch.get(tree, key) == null) {
       batch.write(tree, key, null, Bytes.EMPTY);
     }

@@ -21,7 +21,7 @@ import java.util.Optional;
  * Production's schema changes that this mirror has seen, each under the version that it started
  * from.
  */
-public record History(NavigableMap<Long, SchemaChange> changes) {
+public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
   /** A merge of one table, and how a branch from before it gets the old rows back. */
   public record Undone(TableChange.Altered change, RowMapping back, boolean isRevert) {}
 
@@ -34,11 +34,11 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
   }
 
   /** Returns those of the merges that altered a table, unless one of them cannot be undone. */
-  private static Optional<List<Undone>> undo(TableId table, List<SchemaChange> merges) {
+  private Optional<List<Undone>> undo(TableId table, List<SchemaChange> merges) {
     List<Undone> undone = new ArrayList<>();
     for (SchemaChange change : merges) {
       if (change.find(table).orElse(null) instanceof TableChange.Altered altered) {
-        Optional<RowMapping.Inverse> inverse = change.inverseOf(altered);
+        Optional<RowMapping.Inverse> inverse = rules.inverse(change, altered);
         if (inverse.isEmpty()) {
           return Optional.empty();
         }
@@ -108,11 +108,11 @@ public record History(NavigableMap<Long, SchemaChange> changes) {
     return Optional.of(mappings);
   }
 
-  private static Optional<RowMapping> undone(
+  private Optional<RowMapping> undone(
       TableId table, Span span, RowMapping edited, SwitchPlan.Anchor anchor) {
     Optional<List<Undone>> merges = undo(table, span.changes());
     // Once production has dropped a column of the old key, nothing tells the branch's rows apart.
-    if (merges.isEmpty() || span.key(table, edited.from()).isEmpty()) {
+    if (merges.isEmpty() || (rules == Rules.CURRENT && span.key(table, edited.from()).isEmpty())) {
       return Optional.empty();
     }
     Optional<RowMapping> mapping = Optional.of(edited);

@@ -75,6 +75,10 @@ public record Overlay(
     return new Overlay(rows, hidden, noted, unusual);
   }
 
+  Overlay withoutIdentities() {
+    return new Overlay(rows, hidden, noted, null);
+  }
+
   public Backfills backfills() {
     return noted == null ? Backfills.NONE : noted;
   }

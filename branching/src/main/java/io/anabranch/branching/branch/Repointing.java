@@ -64,7 +64,9 @@ final class Repointing {
             ? rows.mapping()
             : RowMapping.identity(change.before().layout());
     Optional<RowMapping.Inverse> inverse =
-        swap.inverseOf(change)
+        context
+            .rules()
+            .inverse(swap, change)
             .filter(back ->
                 change.rows().keepsKey() && Collections.disjoint(back.lost(), stored.columnsRead()))
             .filter(back ->
@@ -104,7 +106,9 @@ final class Repointing {
         || !base.placement().rows().equals(production.rows())) {
       return Optional.empty();
     }
-    return swap.inverseOf(change)
+    return context
+        .rules()
+        .inverse(swap, change)
         .flatMap(back ->
             new InPlaceRepointing(context, change, production, back, anchor).carry(table, base));
   }

@@ -28,12 +28,20 @@ record Span(List<SchemaChange> changes, boolean backward) {
 
   /** Returns a table's changes, from the earlier version on, followed by another mapping. */
   Optional<RowMapping> redone(TableId table, RowMapping last) {
-    List<RowMapping> steps = alterations(table).map(TableChange.Altered::rows).toList();
+    return steps(table).findAny().isEmpty()
+        ? Optional.of(last)
+        : net(table).flatMap(earlier -> earlier.tryThen(last));
+  }
+
+  /** Returns a table's changes as one, from the earlier version on, if it is altered and kept. */
+  Optional<RowMapping> net(TableId table) {
+    List<RowMapping> steps =
+        keeps(table) ? alterations(table).map(TableChange.Altered::rows).toList() : List.of();
     Optional<RowMapping> all = steps.stream().findFirst();
     for (RowMapping step : Iterables.skip(steps, 1)) {
       all = all.flatMap(earlier -> earlier.tryThen(step));
     }
-    return steps.isEmpty() ? Optional.of(last) : all.flatMap(earlier -> earlier.tryThen(last));
+    return all;
   }
 
   /**

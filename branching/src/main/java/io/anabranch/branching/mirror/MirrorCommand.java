@@ -3,6 +3,7 @@ package io.anabranch.branching.mirror;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
+import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * What a branch shard logs, besides transactions and switches. Applying one twice changes nothing.
  */
 public sealed interface MirrorCommand {
+  /** Changes the rules by which all later entries are applied. */
+  @WireTag(0x6be25d)
+  record Upgrade(Rules rules) implements MirrorCommand {}
+
   /** Keeps or releases the mirror. */
   @WireTag(0x2523ac)
   record Want(long step, boolean wanted) implements MirrorCommand {}

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.History;
+import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.MetaKey;
@@ -39,6 +40,7 @@ public final class MirrorData {
   /** The commit after the applied position, while it is being applied in parts. */
   public record Parts(LogTail commit, int changesApplied) {}
 
+  private static final MetaKey<Rules> RULES = MetaKey.named("rules", Rules.class);
   private static final MetaKey<Parts> PARTS = MetaKey.named("parts", Parts.class);
   private static final MetaKey<MirrorState> MIRROR = MetaKey.named("mirror", MirrorState.class);
   private static final MetaKey<Adoption> ADOPTION = MetaKey.named("adoption", Adoption.class);
@@ -56,6 +58,7 @@ public final class MirrorData {
   private @Nullable Parts parts;
   private @Nullable Adoption adoption;
   private LostRows lost;
+  private Rules rules;
 
   public MirrorData(Store store) {
     this.store = store;
@@ -66,6 +69,11 @@ public final class MirrorData {
     parts = PARTS.read(store).orElse(null);
     adoption = ADOPTION.read(store).orElse(null);
     lost = LOST.read(store).orElse(LostRows.NONE);
+    rules = RULES.read(store).orElse(Rules.FIRST);
+  }
+
+  public Rules rules() {
+    return rules;
   }
 
   public Store store() {
@@ -157,7 +165,7 @@ public final class MirrorData {
   }
 
   public History history() {
-    return new History(history);
+    return new History(history, rules);
   }
 
   boolean wasDropped(DatabaseId id) {
@@ -187,6 +195,11 @@ public final class MirrorData {
   void put(Batch batch, LostRows next) {
     lost = next;
     LOST.write(batch, next);
+  }
+
+  void put(Batch batch, Rules next) {
+    rules = next;
+    RULES.write(batch, next);
   }
 
   void forgetSeeds(Batch batch) {

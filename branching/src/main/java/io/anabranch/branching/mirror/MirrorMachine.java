@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
+import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogRun;
@@ -57,6 +58,7 @@ public final class MirrorMachine {
 
   public void apply(Batch batch, MirrorCommand command) {
     switch (command) {
+      case MirrorCommand.Upgrade(Rules rules) -> data.put(batch, rules);
       case MirrorCommand.Want want -> want(batch, want);
       case MirrorCommand.BeginSeed begin -> beginSeed(batch, begin);
       case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);

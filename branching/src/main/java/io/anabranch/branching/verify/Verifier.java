@@ -147,7 +147,7 @@ public final class Verifier {
                 branch,
                 data.applied(branch),
                 data.tables().current(),
-                new History(new TreeMap<>(data.history().changes())),
+                new History(new TreeMap<>(data.history().changes()), data.rules()),
                 data.store().snapshot()));
       }
     });

@@ -184,12 +184,17 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
    * @param before the table whose layout is {@code from}
    */
   public Optional<Inverse> inverse(Table before) {
+    return exactInverse(before, false);
+  }
+
+  Optional<Inverse> exactInverse(Table before, boolean computesFromStandIns) {
     // A generated column that lives on cannot be computed again once one of its inputs is gone.
-    return inverse(before, Conversions::undo)
+    return inverse(before, Conversions::undo, computesFromStandIns)
         .filter(back -> back.lost().stream().allMatch(id -> to.findField(id).isEmpty()));
   }
 
-  Optional<Inverse> inverse(Table before, BiFunction<Expr, ColumnId, Optional<Expr>> undo) {
+  Optional<Inverse> inverse(
+      Table before, BiFunction<Expr, ColumnId, Optional<Expr>> undo, boolean computesFromStandIns) {
     Map<ColumnId, Expr> forward = valuesById();
     Map<ColumnId, Expr> back = new HashMap<>();
     Set<ColumnId> lost = new LinkedHashSet<>();
@@ -215,7 +220,7 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
         // A stand-in is no input to compute from: it could fail every row.
         back.put(
             column.id(),
-            lacksInput && !forward.containsKey(column.id())
+            lacksInput && !forward.containsKey(column.id()) && !computesFromStandIns
                 ? standIn(column)
                 : Exprs.substitute(column.generated(), back));
       }

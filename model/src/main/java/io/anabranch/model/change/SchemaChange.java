@@ -164,16 +164,27 @@ public record SchemaChange(
    * logged when a way back for most values was enough, and every replica must still apply it so.
    */
   public Optional<RowMapping.Inverse> inverseOf(TableChange.Altered table) {
+    return inverseOf(table, false);
+  }
+
+  /**
+   * Does the same, as 0.2.0 did if asked.
+   *
+   * @param computesFromStandIns whether a dropped generated column is computed again from the
+   *     defaults of its dropped inputs
+   */
+  public Optional<RowMapping.Inverse> inverseOf(
+      TableChange.Altered table, boolean computesFromStandIns) {
     if (Hidden.hasColumns(table.before()) || Hidden.hasColumns(table.after())) {
-      return inverseOf(StoredChanges.visibleColumns(table))
+      return inverseOf(StoredChanges.visibleColumns(table), computesFromStandIns)
           .map(back -> StoredChanges.stored(back, table));
     }
     if (reversal != null) {
       return Optional.of(reversal.inverseOf(table.id()));
     }
     return lineages == null
-        ? table.rows().inverse(table.before(), Conversions::undoMostValues)
-        : table.rows().inverse(table.before());
+        ? table.rows().inverse(table.before(), Conversions::undoMostValues, computesFromStandIns)
+        : table.rows().exactInverse(table.before(), computesFromStandIns);
   }
 
   private Optional<ColumnLineage> findLineage(TableChange table) {
