@@ -5,7 +5,7 @@ shard is overloaded. A failpoint makes the delay. A hold lasts 90 ms, so every c
 Right: the command ends, with a branch or with an error. The script allows 20 s from the first cut, and five cuts.
 With `control` nothing is delayed.
 
-Status: open
+Status: fixed
 """
 
 import os

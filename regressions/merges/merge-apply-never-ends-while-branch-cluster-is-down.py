@@ -4,7 +4,7 @@ Trigger: the branch cluster's only node is killed after a merge is approved. The
 Right: the command ends and says what happened. The script allows 20 s from when production shows the new column.
 With `control` the node stays up.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

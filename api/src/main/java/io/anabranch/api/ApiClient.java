@@ -2,6 +2,7 @@ package io.anabranch.api;
 
 import static io.anabranch.api.Messages.Empty.EMPTY;
 
+import com.google.common.base.Stopwatch;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,9 @@ public final class ApiClient {
 
   /** Work that has started outlives an outage, so those who follow it wait longer. */
   private static final Duration FOLLOWING_PATIENCE = Duration.ofMinutes(5);
+
+  /** Outlasts an election on the branch cluster. */
+  private static final Duration BRANCH_CLUSTER_PATIENCE = Duration.ofSeconds(10);
 
   private final CatalogConnection connection;
   private final Duration patience;
@@ -203,12 +207,19 @@ public final class ApiClient {
     return call(Endpoint.MERGE_CANCEL, branch, Messages.Target.LATEST);
   }
 
-  /** Follows a merge until it is settled. A blocked or refused one is returned with its problem. */
+  /**
+   * Follows a merge until it is settled, or has merged in production and is left waiting for the
+   * branch cluster. A blocked or refused one is returned with its problem.
+   */
   public MergeStatus awaitMerge(String branch, Consumer<MergeStatus> progress) {
     MergeStatus status = call(Endpoint.MERGE_WAIT, branch);
-    while (!status.settled()) {
+    Stopwatch stalled = Stopwatch.createStarted();
+    while (!status.settled() && stalled.elapsed().compareTo(BRANCH_CLUSTER_PATIENCE) < 0) {
       progress.accept(status);
       status = connection.send(Endpoint.MERGE_WAIT, branch, EMPTY, newId(), FOLLOWING_PATIENCE);
+      if (status.state() != MergeStatus.State.MERGED || status.stalled() == null) {
+        stalled.reset().start();
+      }
     }
     return status;
   }

@@ -7,6 +7,7 @@ import io.anabranch.base.Wire;
 import io.anabranch.model.change.Footprint;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.Type;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -50,6 +51,9 @@ final class FakeShards {
   final List<Shard> shards = new ArrayList<>();
   volatile boolean building;
   volatile boolean hasMisfit;
+  volatile boolean draining;
+  volatile boolean silent;
+  final AtomicInteger askedToMakeWay = new AtomicInteger();
   volatile long rowsPerTable;
   volatile long freeDiskBytes = Long.MAX_VALUE;
   final AtomicInteger armsToRefuse = new AtomicInteger();
@@ -225,6 +229,7 @@ final class FakeShards {
             }
             return progress(change);
           });
+      serve(SwitchRequests.MakeWay.class, _ -> done(true, askedToMakeWay::incrementAndGet));
       serve(SwitchRequests.Finish.class, this::finish);
       serve(
           SwitchRequests.Cancel.class,
@@ -273,7 +278,11 @@ final class FakeShards {
     }
 
     private void serveCuts() {
-      serve(CutRequests.Hold.class, _ -> new CutRequests.Held(holdsToVoid.getAndDecrement() <= 0));
+      serve(
+          CutRequests.Hold.class,
+          _ ->
+              new CutRequests.Held(
+                  holdsToVoid.getAndDecrement() <= 0 && !(draining && number == 2)));
       serve(
           CutRequests.Mark.class,
           mark -> {
@@ -394,6 +403,18 @@ final class FakeShards {
     }
 
     private Progress progress(Change change) {
+      if (draining && number == 2 && change.phase == Phase.READY) {
+        return new Progress(
+            Phase.VERIFYING,
+            0,
+            0,
+            0,
+            Misfit.Listing.NONE,
+            0,
+            0,
+            null,
+            SwitchRequests.Wait.LARGE_COMMIT);
+      }
       var misfit =
           new Misfit(
               "t",
@@ -435,6 +456,9 @@ final class FakeShards {
               scheduler
                   .after(Duration.ofMillis(1))
                   .thenApply(_ -> {
+                    if (silent) {
+                      throw new CallException.NotDelivered("it is down");
+                    }
                     synchronized (FakeShards.this) {
                       return handler.apply(request);
                     }

@@ -203,7 +203,11 @@ final class Reports {
       text.append(" It waits for: ").append(String.join(", ", merge.waitingFor())).append('.');
     }
     if (merge.stalled() != null) {
-      text.append(" It is held up: ").append(Words.plain(merge.stalled()));
+      text.append(
+              merge.state() == MergeStatus.State.MERGED
+                  ? " The branch takes production's schema once its cluster answers: "
+                  : " It is held up: ")
+          .append(Words.plain(merge.stalled()));
     }
     if (merge.problem() != null) {
       text.append('\n').append(problem(merge.problem()).stripTrailing());

@@ -10,8 +10,9 @@ public final class CutRequests {
   private CutRequests() {}
 
   /**
-   * Holds new votes in commits across shards for at most 100 ms. It answers once each transaction
-   * that is prepared here has ended, or is held on another shard and so follows the markers.
+   * Holds new votes in commits across shards, each for at most 100 ms. It answers once each
+   * transaction that is prepared here has ended, or is held on another shard and so follows the
+   * markers.
    */
   public record Hold(long cutId) implements Request<Held> {}
 

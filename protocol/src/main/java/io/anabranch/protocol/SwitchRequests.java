@@ -2,6 +2,7 @@ package io.anabranch.protocol;
 
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,10 @@ public final class SwitchRequests {
    * @param done the share of the work that is behind it, verification included
    * @param what words that follow "waits for"
    */
-  public record Wait(double done, String what) {}
+  public record Wait(double done, String what) {
+    /** The shadows are ready, and no swap may come before a large commit has drained. */
+    public static final Wait LARGE_COMMIT = new Wait(1, "a large transaction to end");
+  }
 
   /**
    * A shard's report. Misfits are listed from READY on; the swap position is 0 until SWAPPED.
@@ -96,6 +100,9 @@ public final class SwitchRequests {
   /** Reports progress, waiting up to the given time while the shard is building or verifying. */
   public record Watch(DatabaseId database, long switchId, int waitMillis)
       implements Request<Progress> {}
+
+  /** Slows a database's large transactions for about a second, since a swap or a cut waits. */
+  public record MakeWay(DatabaseId database) implements Request<Done> {}
 
   /** Stops the building of the shadows, or starts it again. An armed switch is left as it is. */
   public record Pause(DatabaseId database, long switchId, boolean paused)

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Comparators;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Failpoints;
@@ -17,8 +18,10 @@ import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -35,6 +38,9 @@ final class BranchDriver {
   private final CutMaker cuts;
   private final Task task;
   private final DatabaseId id;
+
+  /** Why the last cut was of no use. */
+  private String obstacle = "";
 
   BranchDriver(Leader leader, CutMaker cuts, Task task) {
     this.leader = leader;
@@ -62,31 +68,48 @@ final class BranchDriver {
 
   private void start(boolean paused) {
     var keep = new BranchRequests.KeepMirror(nextStep(), Shards.POLL_MILLIS);
+    long startNanos = leader.scheduler().nanos();
+    seedMirror(keep);
+    // Giving up may cost the copy, so a cut is tried for at least as long as that took.
+    var copying = Duration.ofNanos(leader.scheduler().nanos() - startNanos);
+    var patience = new Patience(leader.scheduler(), Comparators.max(Patience.LIMIT, copying));
     for (int tries = 1; ; tries++) {
-      seedMirror(keep);
       Failpoints.reach("catalog.branch.seeded");
       if (paused) {
         secureMirror();
       }
       showCut("starting", tries);
-      OptionalLong cut =
+      CutMaker.Result cut =
           cuts.tryCut(
               cutId -> new BranchRequests.CreateAt(id, cutId, task.databaseName(), cutId, paused),
               this::takeProductionSchema);
-      if (cut.isPresent() && actedOn(cut.getAsLong())) {
+      if (cut instanceof CutMaker.Made(long cutId) && actedOn(cutId)) {
         Failpoints.reach("catalog.branch.started");
         Branch.Phase phase = paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE;
         term.update(draft -> draft.put(draft.state().branch(id).with(phase)));
         return;
       }
+      Optional<Failure> failure = missed(cut, patience);
+      if (failure.isPresent()) {
+        throw abandon(failure.get(), "no cut could be made");
+      }
       backOff(tries);
+      seedMirror(keep);
     }
+  }
+
+  private Optional<Failure> missed(CutMaker.Result cut, Patience patience) {
+    obstacle =
+        cut instanceof CutMaker.Missed(String why)
+            ? why
+            : "a shard of the branch cluster was rebuilding, or being copied again";
+    return patience.missed("a cut", obstacle);
   }
 
   private void showCut(String verb, int tries) {
     String text = verb + " at a cut";
     if (tries > QUIET_TRIES) {
-      text += "; earlier tries failed, as they do while a production shard is down or overloaded";
+      text += "; earlier tries failed, the last because " + obstacle;
     }
     leader.board().show(task, new ProgressBoard.Activity(text));
   }
@@ -135,23 +158,26 @@ final class BranchDriver {
     }
   }
 
-  /** A branch that can never be seeded fails, and is dropped so that its name is free again. */
   private List<MirrorReport> keepMirrors(BranchRequests.KeepMirror keep) {
     try {
       return shards.askAll(keep);
     } catch (SqlException e) {
-      if (e.state() != SqlState.DATA_CORRUPTED) {
-        throw e;
-      }
-      term.update(draft -> {
-        Branch branch = draft.state().branch(id);
-        if (branch.phase() != Branch.Phase.DROPPING) {
-          draft.drop("abandon-" + id.value(), branch, task.user());
-          draft.audit(task.user(), "branch.drop", branch.name(), "production is damaged");
-        }
-      });
-      throw new Stopped(Failure.of(e));
+      throw e.state() == SqlState.DATA_CORRUPTED
+          ? abandon(Failure.of(e), "production is damaged")
+          : e;
     }
+  }
+
+  /** A branch that cannot start is dropped, so that its name is free again. */
+  private Stopped abandon(Failure failure, String reason) {
+    term.update(draft -> {
+      Branch branch = draft.state().branch(id);
+      if (branch.phase() != Branch.Phase.DROPPING) {
+        draft.drop("abandon-" + id.value(), branch, task.user());
+        draft.audit(task.user(), "branch.drop", branch.name(), reason);
+      }
+    });
+    return new Stopped(failure);
   }
 
   private void takeProductionSchema() {
@@ -165,28 +191,37 @@ final class BranchDriver {
   }
 
   void pause() {
+    var patience = new Patience(leader.scheduler(), Patience.LIMIT);
     for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
       leader.checkCancelled(task);
       requireKnown();
       secureMirror();
       showCut("pausing", tries);
       if (needsRebase(shards.askAll(new BranchRequests.Await(id, 0, 0)))) {
-        // An earlier try may have paused some shards.
-        shards.askAll(new BranchRequests.Resume(id, nextStep()));
-        throw new Stopped(
+        throw stayLive(
             Failure.refused(
                 "branch "
                     + task.databaseName()
                     + " needs a rebase before it can be paused at a cut"));
       }
-      OptionalLong cut =
+      CutMaker.Result cut =
           cuts.tryCut(cutId -> new BranchRequests.PauseAt(id, cutId, cutId), () -> {});
-      if (cut.isPresent() && actedOn(cut.getAsLong())) {
+      if (cut instanceof CutMaker.Made(long cutId) && actedOn(cutId)) {
         break;
+      }
+      Optional<Failure> failure = missed(cut, patience);
+      if (failure.isPresent()) {
+        throw stayLive(failure.get());
       }
       backOff(tries);
     }
     finish(Branch.Phase.PAUSED);
+  }
+
+  /** Ends a pause that failed, whose earlier tries may have paused some shards. */
+  private Stopped stayLive(Failure failure) {
+    shards.askAll(new BranchRequests.Resume(id, nextStep()));
+    return new Stopped(failure);
   }
 
   /** Ends the task if a shard has lost the branch, or can no longer feed it, as no retry helps. */

@@ -6,7 +6,6 @@ import io.anabranch.catalog.state.Turnstile;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -41,9 +40,9 @@ final class CutGuard {
   }
 
   /** Makes a cut, unless an attempt stays open, as it does while a shard is down. */
-  boolean tryCut(BooleanSupplier cut) {
+  <T> Optional<T> tryCut(Supplier<T> cut) {
     term.awaitUntil(CutGuard::isQuiet, RECHECK);
-    return turnstile.hold(() -> isQuiet(term.state()) && cut.getAsBoolean());
+    return turnstile.hold(() -> isQuiet(term.state()) ? Optional.of(cut.get()) : Optional.empty());
   }
 
   private static boolean isQuiet(CatalogState state) {

@@ -1,22 +1,29 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.Failpoints;
+import io.anabranch.catalog.drive.Shards.Answer;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Turnstile;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.CutRequests;
+import io.anabranch.protocol.CutRequests.Held;
+import io.anabranch.protocol.CutRequests.Marked;
+import io.anabranch.protocol.DatabaseId;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
-import java.util.OptionalLong;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
 
 /** Makes cuts of production, one at a time, so that shards see cut ids in rising order. */
 final class CutMaker {
-  /**
-   * A hold lasts 100 ms, so a slower answer belongs to a void cut. The rest is for a cold start.
-   */
+  /** A hold ends once a commit has waited 100 ms, so on a busy cluster this is for a void cut. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private static final Comparator<Answer<?>> BY_TIME = Comparator.comparingLong(Answer::atNanos);
 
   private final Leader leader;
   private final CutGuard guard;
@@ -28,41 +35,59 @@ final class CutMaker {
     this.turnstile = new Turnstile(leader.scheduler());
   }
 
+  /** How a try ended. */
+  sealed interface Result {}
+
+  /** A true cut. */
+  record Made(long cutId) implements Result {}
+
+  /** A void cut, with a clause that says why. */
+  record Missed(String obstacle) implements Result {}
+
   /**
-   * Tries one cut, and returns its id if it was true.
+   * Tries one cut.
    *
    * @param announcement tells the branch shards what to do at the marker, given a number that is
    *     both the step and the cut id
    * @param atCut runs before the markers, while production's schema cannot change
    */
-  OptionalLong tryCut(LongFunction<Request<Done>> announcement, Runnable atCut) {
+  Result tryCut(LongFunction<Request<Done>> announcement, Runnable atCut) {
     return turnstile.hold(() -> {
       long cutId = leader.term().decide(Draft::nextNumber);
       leader.branches().askAll(announcement.apply(cutId));
       Failpoints.reach("catalog.cut.announced");
-      boolean valid =
-          guard.tryCut(() -> {
-            atCut.run();
-            return holdAndMark(cutId);
-          });
-      Metrics.counter("anabranch.catalog.cuts", "outcome", valid ? "true" : "void").increment();
-      return valid ? OptionalLong.of(cutId) : OptionalLong.empty();
+      Result result =
+          guard
+              .tryCut(() -> {
+                atCut.run();
+                return holdAndMark(cutId);
+              })
+              .orElse(new Missed("a swap of production's had not ended"));
+      Metrics.counter("anabranch.catalog.cuts", "outcome", result instanceof Made ? "true" : "void")
+          .increment();
+      return result;
     });
   }
 
   /** Marks even after a failed hold, since that is what ends the other shards' holds. */
-  private boolean holdAndMark(long cutId) {
+  private Result holdAndMark(long cutId) {
     Shards production = leader.production();
-    long held =
-        production.askWhoever(new CutRequests.Hold(cutId), PATIENCE).stream()
-            .filter(CutRequests.Held::standing)
-            .count();
+    List<Answer<Held>> holds = production.poll(new CutRequests.Hold(cutId), PATIENCE);
     Failpoints.reach("catalog.cut.held");
-    long marked =
-        production.askWhoever(new CutRequests.Mark(cutId), PATIENCE).stream()
-            .filter(CutRequests.Marked::valid)
-            .count();
+    List<Answer<Marked>> marks = production.poll(new CutRequests.Mark(cutId), PATIENCE);
     Failpoints.reach("catalog.cut.marked");
-    return held == production.count() && marked == production.count();
+    Optional<Answer<Held>> refusal =
+        holds.stream().filter(hold -> hold.lacks(Held::standing)).max(BY_TIME);
+    if (refusal.isEmpty() && marks.stream().noneMatch(mark -> mark.lacks(Marked::valid))) {
+      return new Made(cutId);
+    }
+    production.makeWay(DatabaseId.PRODUCTION);
+    // The holds that ran out are those of the quick shards, which waited for the last one.
+    Answer<Held> last = refusal.orElseGet(() -> Collections.max(holds, BY_TIME));
+    String trouble =
+        last.value()
+            .map(held -> held.standing() ? "was too slow" : "was busy with a large or slow commit")
+            .orElse("did not answer");
+    return new Missed("production's shard " + last.shard() + " " + trouble);
   }
 }

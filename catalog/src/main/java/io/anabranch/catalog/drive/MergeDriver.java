@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Problem;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -133,6 +134,23 @@ final class MergeDriver implements SwitchDriver.Owner {
     term.update(draft -> {
       if (merge().isPausing()) {
         draft.put(merge().built(State.PAUSED, report, null));
+      }
+    });
+  }
+
+  @Override
+  public boolean isParked(CatalogState state) {
+    return state.merge(mergeId).isParked();
+  }
+
+  /** What is built may have taken hours, so it is kept for the next {@code merge apply}. */
+  @Override
+  public void starved(Failure failure, SwitchReport report) {
+    term.update(draft -> {
+      Merge merge = merge();
+      if (!merge.isParked()) {
+        draft.put(merge.built(State.BLOCKED, report, failure.as(Problem.Kind.REFUSED)));
+        draft.audit(task.user(), "merge.blocked", merge.branchName(), failure.message());
       }
     });
   }

@@ -3,11 +3,14 @@ package io.anabranch.catalog.drive;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchRequests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The shards of one cluster, asked all at once. */
@@ -74,16 +77,32 @@ public final class Shards {
 
   /** Returns the answers of the shards that gave one in time. */
   public <R> List<R> askWhoever(Request<R> request, Duration patience) {
+    return poll(request, patience).stream().flatMap(answer -> answer.value().stream()).toList();
+  }
+
+  /** What a shard said, if it did so in time, and when. */
+  record Answer<R>(int shard, Optional<R> value, long atNanos) {
+    boolean lacks(Predicate<R> wanted) {
+      return value.filter(wanted).isEmpty();
+    }
+  }
+
+  <R> List<Answer<R>> poll(Request<R> request, Duration patience) {
     return IntStream.range(0, count())
         .mapToObj(shard ->
             router
                 .call(shard, request, patience)
                 .thenApply(Optional::of)
-                .exceptionally(_ -> Optional.empty()))
+                .exceptionally(_ -> Optional.empty())
+                .thenApply(value -> new Answer<>(shard, value, scheduler.nanos())))
         .toList()
         .stream()
         .map(scheduler::await)
-        .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** Has large transactions give way. It is asked again and again, so no answer is waited for. */
+  void makeWay(DatabaseId database) {
+    router.callAll(new SwitchRequests.MakeWay(database), Duration.ofMillis(POLL_MILLIS));
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
@@ -62,6 +63,20 @@ final class SwitchDriver {
      */
     default void recheck(CatalogState state, Switch change) {}
 
+    /** Returns whether it waits for a command, so that nothing need give way to it. */
+    default boolean isParked(CatalogState state) {
+      return false;
+    }
+
+    /**
+     * Hears that the shadows are built, and that no moment for the swap has come in a long time.
+     *
+     * @throws Stopped unless it is parked from here on
+     */
+    default void starved(Failure failure, SwitchReport report) {
+      throw new Stopped(failure);
+    }
+
     /** Records the swap and ends the task, in the update that forgets the switch. */
     void swapped(Draft draft, Switch change, SwitchReport report);
   }
@@ -94,6 +109,7 @@ final class SwitchDriver {
   private final DatabaseId database;
   private final Shards shards;
   private final Forecast forecast = new Forecast();
+  private final Patience patience;
 
   /** The version of production's schema at which every shard last said that it was ready. */
   private long readyAtVersion;
@@ -108,6 +124,7 @@ final class SwitchDriver {
     this.task = task;
     this.database = task.database();
     this.shards = leader.shardsOf(database);
+    this.patience = new Patience(leader.scheduler(), Patience.LIMIT);
     this.unsent = term.state().findSwitch(task).isEmpty();
   }
 
@@ -163,6 +180,9 @@ final class SwitchDriver {
         reports = shards.askAll(new SwitchRequests.Pause(database, change.id(), pause));
       }
       SwitchReport report = show(reports);
+      if (owner.isParked(term.state()) || any(reports, Phase.BUILDING)) {
+        patience.renew();
+      }
       if (pause) {
         if (all(reports, Phase.PAUSED)) {
           owner.paused(report);
@@ -170,7 +190,24 @@ final class SwitchDriver {
         term.awaitUntil(state -> !owner.wantsPause(state) || state.isCancelled(task), PAUSED_CHECK);
       } else if (areReady(reports)) {
         return new Built(report, reports.stream().map(Progress::misfits).toList());
+      } else if (reports.stream().allMatch(shard -> isReady(shard) || isPutOff(shard))) {
+        int shard = Iterables.indexOf(reports, SwitchDriver::isPutOff);
+        missed(owner, "shard " + shard + " was committing a large transaction");
       }
+    }
+  }
+
+  private static boolean isPutOff(Progress shard) {
+    return SwitchRequests.Wait.LARGE_COMMIT.equals(shard.awaited());
+  }
+
+  /** Asks for a better moment, unless it has done so for too long. */
+  private void missed(Owner owner, String obstacle) {
+    if (!owner.isParked(term.state())) {
+      shards.makeWay(database);
+      patience
+          .missed("the swap", obstacle)
+          .ifPresent(failure -> owner.starved(failure, leader.board().of(task.id()).report()));
     }
   }
 
@@ -179,8 +216,11 @@ final class SwitchDriver {
   }
 
   private static boolean areReady(List<Progress> reports) {
-    return reports.stream()
-        .allMatch(shard -> shard.phase() == Phase.READY || shard.phase() == Phase.ARMED);
+    return reports.stream().allMatch(SwitchDriver::isReady);
+  }
+
+  private static boolean isReady(Progress shard) {
+    return shard.phase() == Phase.READY || shard.phase() == Phase.ARMED;
   }
 
   /**
@@ -233,14 +273,26 @@ final class SwitchDriver {
             ? cuts.openAttempt(this::openAttempt)
             : openAttempt();
     Failpoints.reach("catalog.switch.opened");
-    List<Progress> votes =
-        shards.askWhoever(
+    List<Shards.Answer<Progress>> votes =
+        shards.poll(
             new SwitchRequests.Arm(database, change.id(), change.openAttempt()), ARM_PATIENCE);
     Failpoints.reach("catalog.switch.armed");
-    boolean unanimous =
-        votes.stream().filter(vote -> vote.phase() == Phase.ARMED).count() == shards.count();
-    return conclude(
-        unanimous && !term.state().isCancelled(task) ? Outcome.COMMIT : Outcome.ABORT, owner);
+    Optional<Integer> against =
+        votes.stream()
+            .filter(vote -> vote.lacks(shard -> shard.phase() == Phase.ARMED))
+            .map(Shards.Answer::shard)
+            .findFirst();
+    Outcome outcome =
+        conclude(
+            against.isEmpty() && !term.state().isCancelled(task) ? Outcome.COMMIT : Outcome.ABORT,
+            owner);
+    if (outcome == Outcome.ABORT) {
+      missed(
+          owner,
+          against.map(shard -> "shard " + shard).orElse("a shard")
+              + " was slow, or met a write that is large or does not fit the new schema");
+    }
+    return outcome;
   }
 
   private Switch openAttempt() {

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * One merge of one revision of a branch.
  *
  * <p>REQUESTED becomes APPROVED, then QUEUED when it is applied, and BUILDING once its tables are
- * free. With its shadows built it is BLOCKED by misfits, READY if the swap is postponed, or
- * SWAPPING. A command takes BLOCKED and READY back to BUILDING. Until it is SWAPPING it may be
+ * free. With its shadows built it is BLOCKED by misfits or by load, READY if the swap is postponed,
+ * or SWAPPING. A command takes BLOCKED and READY back to BUILDING. Until it is SWAPPING it may be
  * PAUSED. It ends as MERGED, CANCELLED or REFUSED.
  *
  * @param revision of the branch's definition

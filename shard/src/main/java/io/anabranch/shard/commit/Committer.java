@@ -218,7 +218,7 @@ public final class Committer {
     if (term.bytesInFlight() > MAX_BYTES_IN_FLIGHT) {
       return term.settled();
     }
-    return votes ? cuts.hold() : null;
+    return votes ? cuts.obstacle() : null;
   }
 
   /** Returns what to wait for if only this replica lacks room, and throws if the shard does. */

@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** This shard's part in cuts: the hold on its votes in commits across shards, and the markers. */
 public final class Cuts {
   /** Timers run late, and the promise is 100 ms. */
-  private static final Duration HOLD_LIMIT = Duration.ofMillis(90);
+  private static final Duration WAIT_LIMIT = Duration.ofMillis(90);
+
+  /** A hold that nobody waits for harms nobody, so it outlasts the catalog's slowest cut. */
+  private static final Duration IDLE_LIMIT = Duration.ofSeconds(3);
 
   private record Hold(long cutId, CompletableFuture<Void> released) {}
 
   private final Term term;
   private @Nullable Hold hold;
   private long newestHeld;
+  private long newestWaitedFor;
   private long newestMarked;
 
   public Cuts(Term term) {
@@ -37,6 +41,27 @@ public final class Cuts {
   /** Returns the end of the hold that stands, or null if none does. */
   public @Nullable CompletableFuture<Void> hold() {
     return hold == null ? null : hold.released();
+  }
+
+  /** Returns what a vote or a swap must wait for, or null. The first to wait limits the hold. */
+  public @Nullable CompletableFuture<Void> obstacle() {
+    long cutId = heldId();
+    if (cutId > newestWaitedFor) {
+      newestWaitedFor = cutId;
+      term.schedule(WAIT_LIMIT, () -> giveUp(cutId));
+    }
+    return hold();
+  }
+
+  /**
+   * Voids the cut with a marker. News of that travels with whoever waited here, and ends the holds
+   * that it meets on other shards, so that the waits do not add up.
+   */
+  private void giveUp(long cutId) {
+    if (stands(cutId)) {
+      release();
+      observe(cutId);
+    }
   }
 
   /** Returns the id of the hold that stands, or 0. */
@@ -60,7 +85,7 @@ public final class Cuts {
       if (newestHeld == cutId && cutId > newestMarked && allowed.getAsBoolean()) {
         hold = new Hold(cutId, new CompletableFuture<>());
         term.schedule(
-            HOLD_LIMIT,
+            IDLE_LIMIT,
             () -> {
               if (stands(cutId)) {
                 release();

@@ -226,6 +226,10 @@ public final class LeaderEndpoints {
         deciders,
         (leader, request) -> leader.switches.cancel(request));
     serve(SwitchRequests.Measure.class, catalog, this::measure);
+    serve(
+        SwitchRequests.MakeWay.class,
+        catalog,
+        (leader, request) -> leader.switches.makeWay(request));
 
     serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
     read(ShardRequests.ReadCatalogMarks.class, catalog, (term, _) -> marks(term));

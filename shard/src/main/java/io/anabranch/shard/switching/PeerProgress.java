@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerProgress {
   /** The progress that counts for the shard. The wait is unknown until every peer was asked. */
-  record Outlook(TreeProgress progress, @Nullable Wait awaited) {}
+  record Outlook(TreeProgress progress, boolean copied, @Nullable Wait awaited) {
+    Outlook(TreeProgress progress, @Nullable Wait awaited) {
+      this(progress, !progress.copying(), awaited);
+    }
+  }
 
   private record Report(NodeId replica, TreeProgress progress) {}
 
@@ -43,15 +47,17 @@ final class PeerProgress {
   Outlook look(BuildQuorum quorum) {
     TreeProgress own = TreeProgress.of(shard.store(), trees);
     shard.peers().stream().filter(asked::add).forEach(this::ask);
+    // Peers that have not answered may not even have begun.
+    boolean copiedAlone = survey.size(quorum) == 1 && !own.copying();
     if (answers.size() < shard.peers().size()) {
-      return new Outlook(own, null);
+      return new Outlook(own, copiedAlone, null);
     }
     List<Report> reports = new ArrayList<>(List.of(new Report(shard.transport().self(), own)));
     for (NodeId peer : shard.peers()) {
       answerOf(peer).ifPresent(progress -> reports.add(new Report(peer, progress)));
     }
     if (reports.size() < survey.size(quorum)) {
-      return new Outlook(own, new Wait(0, "an answer from " + silentPeers()));
+      return new Outlook(own, copiedAlone, new Wait(0, "an answer from " + silentPeers()));
     }
     reports.sort(
         Comparator.comparing((Report report) -> !report.progress().ready())

@@ -99,22 +99,21 @@ final class Readiness {
    *
    * @param obstacle what it waits for, if the shadows are ready and the shard is not
    */
-  Progress progress(
-      SwitchKey key, Phase phase, @Nullable String obstacle, long longestBlockMicros) {
+  Progress progress(SwitchKey key, Phase phase, @Nullable Wait obstacle, long longestBlockMicros) {
     Database database = term.database(key.database());
     Store store = term.shard().store();
     Set<TreeId> trees = database.switchPlanned() ? database.switchTrees(plan(key)) : Set.of();
     Outlook outlook;
     Phase shown = phase;
     if (obstacle != null) {
-      outlook = new Outlook(TreeProgress.of(store, trees), new Wait(1, obstacle));
+      outlook = new Outlook(TreeProgress.of(store, trees), obstacle);
     } else if (phase != Phase.BUILDING && phase != Phase.VERIFYING) {
       outlook = new Outlook(TreeProgress.of(store, trees), null);
     } else if (!database.switchPlanned()) {
       outlook = new Outlook(TreeProgress.of(store, trees), new Wait(0, "the feed to catch up"));
     } else {
       outlook = shadows(key, trees).peers.look(quorum());
-      shown = outlook.progress().copying() ? Phase.BUILDING : Phase.VERIFYING;
+      shown = outlook.copied() ? Phase.VERIFYING : Phase.BUILDING;
     }
     String failure =
         phase == Phase.FAILED

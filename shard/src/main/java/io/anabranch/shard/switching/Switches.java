@@ -3,6 +3,7 @@ package io.anabranch.shard.switching;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
+import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
@@ -10,6 +11,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.protocol.SwitchRequests.Wait;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.state.Rewrites;
@@ -141,6 +143,11 @@ public final class Switches {
         .thenCompose(_ -> progress(new SwitchKey(request.database(), request.switchId())));
   }
 
+  public CompletableFuture<Done> makeWay(SwitchRequests.MakeWay request) {
+    transactions.stager().makeWay(request.database());
+    return CompletableFuture.completedFuture(Done.DONE);
+  }
+
   public CompletableFuture<Progress> watch(SwitchRequests.Watch request) {
     var key = new SwitchKey(request.database(), request.switchId());
     var watcher = new Watcher(key, new CompletableFuture<>());
@@ -173,7 +180,7 @@ public final class Switches {
     CompletableFuture<Void> obstacle = arming.get(id);
     if (obstacle == null && id.equals(DatabaseId.PRODUCTION)) {
       // No cut may fall inside a swap.
-      obstacle = cuts.hold();
+      obstacle = cuts.obstacle();
     }
     if (obstacle != null) {
       return obstacle.thenCompose(_ -> armPrepared(request));
@@ -374,13 +381,13 @@ public final class Switches {
         : built;
   }
 
-  private @Nullable String obstacleToArming(DatabaseId id) {
+  private @Nullable Wait obstacleToArming(DatabaseId id) {
     // Until a large commit is drained the shadows lack its rows, and may show misfits that are
     // none.
     if (transactions.putOffByLargeCommit(id)) {
-      return "a large transaction to end";
+      return Wait.LARGE_COMMIT;
     }
-    return handovers > 0 ? "a change of leader to end" : null;
+    return handovers > 0 ? new Wait(1, "a change of leader to end") : null;
   }
 
   private CompletableFuture<Progress> report(SwitchKey key) {
@@ -397,7 +404,7 @@ public final class Switches {
           new Progress(
               phase, rows, rows, 0, Misfit.Listing.NONE, record.position(), block, null, null));
     }
-    String obstacle =
+    Wait obstacle =
         phase == Phase.VERIFYING && readiness.phase(key) == Phase.READY
             ? obstacleToArming(key.database())
             : null;

@@ -20,17 +20,11 @@ import org.jspecify.annotations.Nullable;
  * spell of drains must end: once its first is over, no more is staged until the others are too.
  */
 public final class Drains {
-  /**
-   * Long enough for the catalog to arm or cut, and within the limit for which it may hold writes.
-   */
-  private static final Duration GAP = Duration.ofMillis(250);
-
   private final Term term;
   private final BulkLane lane;
   private final Map<TransactionId, CompletableFuture<Void>> draining = new LinkedHashMap<>();
   private @Nullable TransactionId firstOfSpell;
   private @Nullable CompletableFuture<Void> pause;
-  private boolean gapWanted;
 
   Drains(Term term, BulkLane lane) {
     this.term = term;
@@ -75,11 +69,6 @@ public final class Drains {
     return pause;
   }
 
-  /** Asks for a moment without large commits after those that are draining. */
-  public void leaveGap() {
-    gapWanted |= !draining.isEmpty();
-  }
-
   private void drain(TransactionId id, Runnable drained) {
     StagedWrites staged = term.state().staged().get(id);
     if (staged == null) {
@@ -105,12 +94,11 @@ public final class Drains {
 
   private void ended(TransactionId id) {
     draining.remove(id);
-    if (pause == null && (draining.isEmpty() ? gapWanted : id.equals(firstOfSpell))) {
+    if (pause == null && !draining.isEmpty() && id.equals(firstOfSpell)) {
       pause = new CompletableFuture<>();
     }
     if (draining.isEmpty() && pause != null) {
-      term.schedule(gapWanted ? GAP : Duration.ZERO, this::endPause);
-      gapWanted = false;
+      term.later(this::endPause);
     }
   }
 

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.staging.NewRows;
@@ -37,7 +38,10 @@ public final class Stager {
   private final Compiler compiler;
   private final BulkLane lane;
   private final Drains drains;
-  private long scratches;
+  private final StagingRests rests;
+
+  /** Starts at random, since earlier leaders' scratches live on, and terms fill a long. */
+  private long lastScratch;
 
   Stager(Term term, LockTable locks, StagedLocks stagedLocks, Compiler compiler) {
     this.term = term;
@@ -46,6 +50,8 @@ public final class Stager {
     this.compiler = compiler;
     this.lane = new BulkLane(term);
     this.drains = new Drains(term, lane);
+    this.rests = new StagingRests(term);
+    this.lastScratch = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
   }
 
   /** Says that somebody wants a quick answer, so that pieces and slices stay small for a while. */
@@ -64,7 +70,18 @@ public final class Stager {
     boolean small = transaction.staging().writes() == null;
     return cost < (small ? limits.commitCost() : lane.sliceCost())
         ? null
-        : move(transaction, Objects.requireNonNullElse(drains.pause(), NOTHING));
+        : move(transaction, nextPiece(transaction));
+  }
+
+  /** Makes a database's large transactions give way to a swap or a cut, for about a second. */
+  public void makeWay(DatabaseId database) {
+    rests.begin(database);
+  }
+
+  /** Completes once a transaction may stage more. */
+  private CompletableFuture<Void> nextPiece(ShardTransaction transaction) {
+    return Objects.requireNonNullElse(drains.pause(), NOTHING)
+        .thenCompose(_ -> Objects.requireNonNullElse(rests.of(transaction.database()), NOTHING));
   }
 
   /** Before a commit, moves what a large transaction still has in memory, if anything. */
@@ -85,7 +102,7 @@ public final class Stager {
   CompletableFuture<Void> propose(
       ShardTransaction transaction, NewRows piece, BooleanSupplier stopped) {
     var proposed = new CompletableFuture<Void>();
-    Objects.requireNonNullElse(drains.pause(), NOTHING)
+    nextPiece(transaction)
         .thenCompose(_ -> lane.run(() -> proposeNow(transaction, piece, stopped, proposed)))
         .whenComplete((_, failure) -> {
           if (failure != null) {
@@ -189,8 +206,7 @@ public final class Stager {
           "shard %d has its limit of %d large transactions"
               .formatted(term.shard().shard(), MAX_STAGED_TRANSACTIONS));
     }
-    return StagedWrites.empty(
-        transaction.database(), (term.number() << Integer.SIZE) + ++scratches);
+    return StagedWrites.empty(transaction.database(), ++lastScratch);
   }
 
   private Piece pieceOf(ShardTransaction transaction, StagedWrites earlier) {

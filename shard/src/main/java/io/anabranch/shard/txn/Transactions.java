@@ -155,14 +155,9 @@ public final class Transactions {
 
   /**
    * Returns whether a large transaction is prepared or draining, which puts off an arming or a cut.
-   * If so, the next ones leave a moment for that.
    */
   public boolean putOffByLargeCommit(DatabaseId database) {
-    boolean putOff = stagedLocks.anyLogged(database);
-    if (putOff) {
-      stager.drains().leaveGap();
-    }
-    return putOff;
+    return stagedLocks.anyLogged(database);
   }
 
   /** Sets what runs, in a task of its own, once a large transaction is drained or undone. */

@@ -646,6 +646,20 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aHoldThatNoCommitWaitsForOutlastsASlowShard() {
+    var cutId = new AtomicLong();
+    shards.until(() -> {
+      shards.all(new CutRequests.Hold(cutId.incrementAndGet()));
+      t.set(0, 1, "v", "v + 1").count(session);
+      shards.scheduler.sleep(Duration.ofMillis(200));
+      return shards.all(new CutRequests.Mark(cutId.get())).stream()
+          .allMatch(CutRequests.Marked::valid);
+    });
+
+    assertThat(t.get(0, 1).rows(session)).containsExactly("1|" + (10 + cutId.get()));
+  }
+
+  @Test
   void aHoldThatNobodyEndsExpiresAndVoidsItsCut() {
     shards.all(new CutRequests.Hold(1));
     Transaction transaction = session.begin();

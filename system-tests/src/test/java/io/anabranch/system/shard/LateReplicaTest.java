@@ -71,6 +71,22 @@ class LateReplicaTest extends ShardsTest {
   }
 
   @Test
+  void aLeaderThatHasNotHeardFromItsFollowersDoesNotTakeThemForBuilt() {
+    followers.forEach(this::hold);
+    shards.beginBeside(WIDEN);
+    shards.until(() -> {
+      Wait awaited = shards.progress().get(SHARD).awaited();
+      return awaited != null && awaited.what().startsWith(followers.getFirst() + " to build");
+    });
+
+    // The lead comes back to the only replica that has built, in a new term.
+    shards.changeLeader(SHARD);
+    shards.until(() -> shards.leader(SHARD).equals(leader));
+
+    assertThat(shards.phases()).element(SHARD).isEqualTo(Phase.BUILDING);
+  }
+
+  @Test
   void oneBuiltReplicaIsNotEnoughAndTheShardSaysWhomItWaitsFor() {
     followers.forEach(this::hold);
     CompletableFuture<?> built =

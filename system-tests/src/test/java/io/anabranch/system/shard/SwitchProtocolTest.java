@@ -8,6 +8,7 @@ import com.google.common.io.Files;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.Result;
@@ -15,9 +16,11 @@ import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import java.io.File;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
@@ -292,6 +295,38 @@ class SwitchProtocolTest extends ShardsTest {
     assertThat(shards.decide(1, Outcome.COMMIT)).isEqualTo(Outcome.ABORT);
     shards.swap(2);
     assertThat(shards.table("t").get(1, 20_000).rows(session)).containsExactly("20000|20000|4000");
+  }
+
+  @Test
+  void aLargeTransactionRestsBeforeEachPieceWhileItIsAskedToMakeWay() {
+    var pieces = new ConcurrentLinkedQueue<Long>();
+    var asking = new AtomicBoolean(true);
+    var makeWay = new SwitchRequests.MakeWay(Shards.DATABASE);
+    t.insertAll(1, IntStream.range(3, 150_003).mapToObj(id -> List.<Object>of(id, id)).toList())
+        .count(session);
+    shards.all(makeWay);
+    var asker =
+        shards.spawn(() -> {
+          while (asking.get()) {
+            shards.all(makeWay);
+            shards.scheduler.sleep(Duration.ofMillis(100));
+          }
+          return true;
+        });
+    Failpoints.listen(name -> {
+      if (name.equals("commit.staged")) {
+        pieces.add(shards.scheduler.nanos());
+      }
+    });
+    var delete = shards.spawn(() -> t.deleteAll(1).count(session));
+    shards.until(() -> pieces.size() >= 6);
+    asking.set(false);
+    asker.join();
+
+    // A rest is at least the 150 ms that are left of it when the next request comes.
+    List<Long> times = List.copyOf(pieces);
+    assertThat(Duration.ofNanos(times.get(5) - times.get(0))).isGreaterThan(Duration.ofMillis(700));
+    assertThat(delete.join()).isEqualTo(150_002);
   }
 
   @Test
