@@ -14,7 +14,5 @@ from the certificate authority, which may be replaced. Each message of entries i
 
 **Test.** `TwoHistoriesSimulationTest.aDiskOfAnotherClusterTakesNoPartEvenWithAnOverride`.
 
-**Left open.** A folder that has never run under this version has no id. A cluster that was started from a copy of another has that one's ids. A group of one
-has no peer to compare with.
-The script `folder-of-a-copied-cluster-passes-for-the-original` shows the second of these: 30 of 100 rows were the copy's. A random jump in the term at each cold
-start of a whole group would let the logs be told apart. The wrong one could then still win an election, so the gate would have to refuse it too.
+**Left open.** A folder that has never run under this version has no id. A group of one has no peer to compare with. A cluster that was started from a copy of another has that one's ids, which is
+[another bug](folder-of-a-copied-cluster-passes-for-the-original.md).

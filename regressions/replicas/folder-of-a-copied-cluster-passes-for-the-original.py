@@ -5,7 +5,7 @@ Trigger: a backup of the whole cluster is started as staging and written to. Its
 the original. Both have the same ids, and have counted through the same terms.
 Right: the node refuses the folder or replaces its content. The control gives it the backup's folder as it was.
 
-Status: open
+Status: fixed
 """
 
 import shutil

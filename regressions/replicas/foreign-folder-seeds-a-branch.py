@@ -6,7 +6,7 @@ Trigger: one production follower is started on its namesake's folder from a seco
 `status` says so, and production is right. Then somebody creates the first branch, and production's leader pauses for 4 s as the seed begins.
 Right: the branch holds production's rows. The control gives that follower an empty folder.
 
-Status: open
+Status: fixed
 """
 
 import os

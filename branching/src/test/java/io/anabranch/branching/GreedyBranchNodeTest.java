@@ -94,6 +94,14 @@ class GreedyBranchNodeTest {
   }
 
   @Test
+  void aReplicaThatItsGroupKeepsOutLendsNothing() {
+    production.inGroup = false;
+    assertThat(flood(1, new FeedRequests.LeaseCheckpoint(0))).hasSize(1);
+    production.inGroup = true;
+    assertThat(flood(1, new FeedRequests.LeaseCheckpoint(0))).isEmpty();
+  }
+
+  @Test
   void complaintsStartOneInspectionAndOnlyAfterALoan() {
     assertThat(flood(20, new FeedRequests.InspectFiles())).isEmpty();
     assertThat(inspections).hasValue(0);

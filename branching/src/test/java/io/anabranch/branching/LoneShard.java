@@ -37,6 +37,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Loop loop;
   private final Store store;
   final ShardRole role;
+  volatile boolean inGroup = true;
   private volatile boolean withholding;
   private volatile boolean upgraded;
 
@@ -218,6 +219,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   @Override
   public void inspect() {
     throw new AssertionError("a copy was damaged");
+  }
+
+  @Override
+  public boolean inGroup() {
+    return inGroup;
   }
 
   @Override

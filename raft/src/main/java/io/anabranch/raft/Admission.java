@@ -59,7 +59,7 @@ final class Admission {
       return;
     }
     if (++leaderlessTicks % Ticks.SECOND == 0) {
-      if (mayOverride) {
+      if (mayOverride && replica.lineage.problem().isEmpty()) {
         openByForce();
         return;
       }
@@ -86,7 +86,8 @@ final class Admission {
             admitted,
             replica.leads(),
             tokens.redeem(peer, probe.stopToken()),
-            replica.identity.id()));
+            replica.identity.id(),
+            replica.lineage.landmarks()));
   }
 
   void hear(NodeId peer, Report report) {
@@ -94,6 +95,9 @@ final class Admission {
       return;
     }
     long nonce = gate.nonce();
+    if (report.nonce() != nonce || !replica.lineage.hear(peer, report, !admitted)) {
+      return;
+    }
     gate.hear(peer, report);
     if (gate.nonce() != nonce) {
       probe();
@@ -111,7 +115,8 @@ final class Admission {
     admitted = true;
     replica.identity.adoptFromPeers();
     replica.admitted(
-        OverrideTerms.after(Math.max(replica.term(), gate.highestTerm()), replica.scheduler), true);
+        TermJumps.afterOverride(Math.max(replica.term(), gate.highestTerm()), replica.scheduler),
+        true);
   }
 
   private void admit(boolean mayHaveVoted) {

@@ -27,7 +27,7 @@ final class Election {
   Election(Replica replica, boolean invited) {
     this.replica = replica;
     this.invited = invited;
-    term = replica.term() + 1;
+    term = replica.nextTerm();
     asked = replica.config.peers();
   }
 
@@ -51,7 +51,13 @@ final class Election {
         asked.forEach(peer ->
             replica.send(
                 peer,
-                new VoteRequest(term, next, replica.log.last(), invited, replica.identity.id())));
+                new VoteRequest(
+                    term,
+                    next,
+                    replica.log.last(),
+                    invited,
+                    replica.identity.id(),
+                    replica.lineage.landmarks())));
         count(replica.config.self(), new Vote(term, next));
       }
     });

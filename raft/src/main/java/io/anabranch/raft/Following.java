@@ -130,7 +130,7 @@ final class Following {
     }
     if (theirs.index() > log.last().index()) {
       // Only the state has that entry, and it does not know its term.
-      return OverrideTerms.liesBetween(log.last().term(), theirs.term());
+      return TermJumps.overrideLiesBetween(log.last().term(), theirs.term());
     }
     return !log.terms().contains(theirs);
   }

@@ -5,6 +5,7 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.GroupId;
+import io.anabranch.raft.log.Landmarks;
 import io.anabranch.raft.log.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,12 @@ sealed interface RaftMessage extends Message {
    * @param invited the leader asked for this election, so its followers need not defend it
    */
   record VoteRequest(
-      long term, Round round, Position last, boolean invited, @Nullable GroupId groupId)
+      long term,
+      Round round,
+      Position last,
+      boolean invited,
+      @Nullable GroupId groupId,
+      Landmarks landmarks)
       implements RaftMessage {}
 
   record Vote(long term, Round round) implements RaftMessage {}
@@ -149,7 +155,8 @@ sealed interface RaftMessage extends Message {
       boolean trusted,
       boolean leads,
       boolean vouches,
-      @Nullable GroupId groupId)
+      @Nullable GroupId groupId,
+      Landmarks landmarks)
       implements RaftMessage {}
 
   record HoldToken(long token) implements RaftMessage {}

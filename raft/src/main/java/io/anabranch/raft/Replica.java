@@ -26,6 +26,7 @@ import io.anabranch.raft.RaftMessage.Timing;
 import io.anabranch.raft.RaftMessage.TokenHeld;
 import io.anabranch.raft.RaftMessage.Vote;
 import io.anabranch.raft.RaftMessage.VoteRequest;
+import io.anabranch.raft.log.Landmarks;
 import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;
 import java.util.ArrayList;
@@ -54,6 +55,7 @@ final class Replica {
   final Inspection inspection;
   final Rewind rewind;
   final GroupIdentity identity;
+  final Lineage lineage;
   final Admission admission;
   final Delays delays;
   private final StateMachine<?> machine;
@@ -70,6 +72,7 @@ final class Replica {
   private int patience;
   private int inviterDelayMicros;
   private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
+  private boolean coldStart = true;
   private boolean diskHung;
   private boolean retiring;
   private boolean withdrawn;
@@ -105,6 +108,7 @@ final class Replica {
             null,
             /* majorityAtWork= */ false);
     identity = new GroupIdentity(log, config.peers());
+    lineage = new Lineage(this);
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
     inspection = new Inspection(this, machine);
@@ -133,6 +137,11 @@ final class Replica {
 
   long term() {
     return log.ballot().term();
+  }
+
+  /** Returns the term in which this replica would stand. */
+  long nextTerm() {
+    return coldStart ? TermJumps.afterColdStart(term(), scheduler) : term() + 1;
   }
 
   long commitIndex() {
@@ -176,6 +185,7 @@ final class Replica {
         inspection.start();
       }
       case VoteRequest request when !identity.hear(peer, request.groupId()) -> {}
+      case VoteRequest request when !lineage.hear(peer, request.landmarks()) -> {}
       case Append append when !identity.mayFollow(peer, append.groupId()) -> {}
       case VoteRequest request -> considerVote(peer, request);
       case Vote vote -> {
@@ -225,6 +235,8 @@ final class Replica {
       return;
     }
     LOG.info("{} follows {} in group {}, term {}", config.self(), leader, config.group(), term());
+    coldStart = false;
+    lineage.joined();
     following = new Following(this, leader);
     following.append(append);
     publishStatus();
@@ -298,6 +310,7 @@ final class Replica {
   }
 
   void voteForSelf(long newTerm) {
+    coldStart = false;
     resetTimer();
     following = null;
     log.save(log.ballot().withVote(newTerm, config.self()));
@@ -306,6 +319,7 @@ final class Replica {
   void lead(boolean invited) {
     LOG.info("{} leads group {} in term {}", config.self(), config.group(), term());
     abandonElection();
+    lineage.joined();
     if (knownCommitted() > log.last().index()) {
       // Only an override lets it stand without these entries. The state is the best that is left.
       log.startAfter(new Position(term(), knownCommitted()));
@@ -376,6 +390,7 @@ final class Replica {
       resign();
     }
     admission.tick();
+    lineage.tick();
     snapshots.tick();
     if (!rewind.running()) {
       inspection.tick();
@@ -464,15 +479,13 @@ final class Replica {
     return needsSnapshot() ? Priority.AWAITED : machine.snapshotPriority();
   }
 
-  void installed(Position position) {
+  void installed(Position position, Landmarks landmarks) {
     inspection.installed();
     rewind.cancel();
     if (!log.terms().contains(position)) {
       log.startAfter(position);
     }
-    if (log.ballot().diverged()) {
-      log.save(log.ballot().withDiverged(false));
-    }
+    log.save(log.ballot().withDiverged(false).withLandmarks(landmarks));
     if (following != null) {
       following.installed();
     }
@@ -612,8 +625,9 @@ final class Replica {
   }
 
   private @Nullable String waiting() {
-    if (leadership == null && liveLeader() == null && identity.problem().isPresent()) {
-      return identity.problem().get();
+    Optional<String> stranger = identity.problem().or(lineage::problem);
+    if (leadership == null && liveLeader() == null && stranger.isPresent()) {
+      return stranger.get();
     }
     return switch (fitness()) {
       case CANNOT_WRITE ->

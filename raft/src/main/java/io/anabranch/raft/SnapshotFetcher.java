@@ -179,7 +179,7 @@ final class SnapshotFetcher {
     copying = files.fetch(List.of(leader), offer.manifest(), folder, () -> priority, _ -> {});
     return copying
         .thenComposeAsync(_ -> check(leader), replica.strand)
-        .thenComposeAsync(_ -> install(offer.position()), replica.strand)
+        .thenComposeAsync(_ -> install(offer), replica.strand)
         .thenRun(() -> replica.send(leader, new RaftMessage.SnapshotDone()));
   }
 
@@ -204,7 +204,8 @@ final class SnapshotFetcher {
     return replica.wantsSnapshot() && position.index() >= oldestOfUse();
   }
 
-  private CompletableFuture<?> install(Position position) {
+  private CompletableFuture<?> install(Offer offer) {
+    Position position = offer.position();
     if (closed || !isOfUse(position)) {
       return files.deleteWhole(folder);
     }
@@ -219,7 +220,9 @@ final class SnapshotFetcher {
             .thenComposeAsync(
                 _ ->
                     replica.applier.install(
-                        folder, position.index(), () -> replica.installed(position)),
+                        folder,
+                        position.index(),
+                        () -> replica.installed(position, offer.landmarks())),
                 replica.strand);
     return installing;
   }

@@ -7,6 +7,7 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.files.FileManifest;
+import io.anabranch.raft.log.Landmarks;
 import io.anabranch.raft.log.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,7 +34,7 @@ final class SnapshotLender {
     }
   }
 
-  record Offer(Position position, FileManifest manifest) {}
+  record Offer(Position position, FileManifest manifest, Landmarks landmarks) {}
 
   private record Checkpoint(long index, FileManifest manifest) {}
 
@@ -109,7 +110,10 @@ final class SnapshotLender {
                   && checkpoint.index() >= replica.log.terms().baseIndex()
                   && checkpoint.index() <= replica.log.last().index()) {
                 lease.offer.complete(
-                    new Offer(replica.log.terms().at(checkpoint.index()), checkpoint.manifest()));
+                    new Offer(
+                        replica.log.terms().at(checkpoint.index()),
+                        checkpoint.manifest(),
+                        replica.lineage.landmarks()));
               } else {
                 LOG.warn(
                     "Group {} has no checkpoint for {}", replica.config.group(), peer, failure);

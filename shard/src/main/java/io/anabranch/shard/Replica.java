@@ -481,6 +481,11 @@ final class Replica implements ShardHost, LocalShard {
     return raft().status().damage();
   }
 
+  @Override
+  public boolean inGroup() {
+    return raft().status().leader() != null;
+  }
+
   private CompletableFuture<Void> asLeader(Function<Leader, CompletableFuture<?>> work) {
     Leader present = leader;
     if (present == null) {

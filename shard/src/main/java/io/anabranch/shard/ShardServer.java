@@ -2,6 +2,7 @@ package io.anabranch.shard;
 
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.net.CallException;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.ShardRequests;
@@ -176,11 +177,17 @@ public final class ShardServer implements AutoCloseable {
    * The leader asks while a switch waits, so the entry that starts it should not wait for a tick.
    */
   private TreeProgress progressOf(List<TreeId> trees) {
+    if (!replica.inGroup()) {
+      throw new CallException.NotDelivered("it has no leader");
+    }
     replica.raft().applyNow();
     return TreeProgress.of(replica.store(), trees);
   }
 
   private CompletableFuture<PeerRequests.Digests> digestsAt(long index) {
+    if (!replica.inGroup()) {
+      return CompletableFuture.completedFuture(new PeerRequests.Digests(false, null));
+    }
     replica.raft().applyNow();
     boolean applied = replica.store().appliedIndex() >= index;
     return replica

@@ -80,7 +80,8 @@ final class CheckpointServer implements AutoCloseable {
           if (damage != null) {
             throw new SqlException(SqlState.DATA_CORRUPTED, self + " has damaged files: " + damage);
           }
-          BooleanSupplier current = () -> data.get().position() >= lease.leastPosition();
+          BooleanSupplier current =
+              () -> host.inGroup() && data.get().position() >= lease.leastPosition();
           return waiters
               .until(current, CATCH_UP)
               .thenCompose(_ -> {

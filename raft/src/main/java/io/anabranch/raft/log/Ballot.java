@@ -19,15 +19,20 @@ public record Ballot(
     boolean diverged,
     @Nullable Position snapshot,
     @Nullable Position stoppedAt,
-    @Nullable GroupId groupId) {
-  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null);
+    @Nullable GroupId groupId,
+    @Nullable Landmarks landmarks) {
+  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null, null);
+
+  public Landmarks savedLandmarks() {
+    return landmarks == null ? Landmarks.NONE : landmarks;
+  }
 
   public Ballot withVote(long newTerm, @Nullable NodeId vote) {
-    return new Ballot(newTerm, vote, null, diverged, snapshot, null, groupId);
+    return new Ballot(newTerm, vote, null, diverged, snapshot, null, groupId, landmarks);
   }
 
   public Ballot withStopToken(long token, Position last) {
-    return new Ballot(term, votedFor, token, diverged, snapshot, last, groupId);
+    return new Ballot(term, votedFor, token, diverged, snapshot, last, groupId, landmarks);
   }
 
   /** Returns the stop token, unless the log that ends here has lost entries since the stop. */
@@ -35,17 +40,31 @@ public record Ballot(
     return stoppedAt != null && last.reaches(stoppedAt) ? stopToken : null;
   }
 
-  /** Diverging forgets the last snapshot, which belongs to the history that is given up. */
+  /**
+   * Diverging forgets the last snapshot and the landmarks, which belong to the history that is
+   * given up.
+   */
   public Ballot withDiverged(boolean value) {
     return new Ballot(
-        term, votedFor, stopToken, value, value ? null : snapshot, stoppedAt, groupId);
+        term,
+        votedFor,
+        stopToken,
+        value,
+        value ? null : snapshot,
+        stoppedAt,
+        groupId,
+        value ? null : landmarks);
   }
 
   public Ballot withSnapshot(Position position) {
-    return new Ballot(term, votedFor, stopToken, diverged, position, stoppedAt, groupId);
+    return new Ballot(term, votedFor, stopToken, diverged, position, stoppedAt, groupId, landmarks);
   }
 
   public Ballot withGroupId(GroupId id) {
-    return new Ballot(term, votedFor, stopToken, diverged, snapshot, stoppedAt, id);
+    return new Ballot(term, votedFor, stopToken, diverged, snapshot, stoppedAt, id, landmarks);
+  }
+
+  public Ballot withLandmarks(Landmarks known) {
+    return new Ballot(term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known);
   }
 }

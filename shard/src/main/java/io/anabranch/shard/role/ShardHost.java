@@ -55,4 +55,10 @@ public interface ShardHost {
    * Returns what is wrong with this replica's files, from when it is found until it is repaired.
    */
   @Nullable String damage();
+
+  /**
+   * Returns whether this replica leads or follows. Until it does, its data may be of another
+   * history than the shard's.
+   */
+  boolean inGroup();
 }

@@ -101,7 +101,12 @@ final class History {
 
   /** The same machines become a new cluster. */
   void startOver() {
-    loseAllAfter(0);
+    goBackTo(0);
+  }
+
+  /** The same machines are put back from copies that hold so many commands. */
+  void goBackTo(long count) {
+    loseAllAfter(count);
     leaders.clear();
   }
 

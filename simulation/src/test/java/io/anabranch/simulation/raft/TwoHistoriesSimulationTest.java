@@ -130,6 +130,66 @@ class TwoHistoriesSimulationTest {
         });
   }
 
+  /** The copy is of running machines or of stopped ones, and so is the group that gets its disk. */
+  @Test
+  void aDiskOfACopyThatWentItsOwnWayTakesNoPart() {
+    Group.run(
+        3,
+        group -> {
+          group.converges();
+          long shared = group.history.length();
+          List<Runnable> restores = group.members.stream().map(Member::copyDisk).toList();
+          restartAll(group, restores);
+          writeFor(group, Duration.ofSeconds(group.world.random().nextInt(3)));
+          Member misled = group.world.pick(group.members);
+          Runnable attachCopysDisk = misled.copyDisk();
+
+          restartAll(group, restores);
+          group.history.goBackTo(shared);
+          writeFor(group, Duration.ofSeconds(group.world.random().nextInt(3)));
+          misled.whileDown = attachCopysDisk;
+          boolean cold = group.world.chance(0.5);
+          (cold ? group.members : List.of(misled)).forEach(member -> member.process.crash());
+          group.until(
+              "all run again",
+              () -> group.members.stream().allMatch(member -> member.process.alive()));
+          long applied = misled.machine.state().applied();
+          if (group.world.chance(0.5)) {
+            misled.machine.group().overrideGate();
+          }
+          group.members.forEach(member -> member.writing = true);
+          group.director.sleep(Duration.ofSeconds(4));
+          if (!cold) {
+            group.takesWrites();
+          }
+          RaftStatus status = misled.machine.group().status();
+          group.world.check(
+              String.valueOf(status.waiting()).contains("another history")
+                  && misled.machine.state().applied() == applied,
+              "it stands still, and says why",
+              status);
+
+          misled.crashAndWipe();
+          group.until("an empty disk is filled", misled::whole);
+          group.converges();
+        });
+  }
+
+  private static void restartAll(Group group, List<Runnable> restores) {
+    for (int i = 0; i < restores.size(); i++) {
+      group.members.get(i).whileDown = restores.get(i);
+      group.members.get(i).process.crash();
+    }
+  }
+
+  private static void writeFor(Group group, Duration time) {
+    group.members.forEach(member -> member.writing = true);
+    group.takesWrites();
+    group.director.sleep(time);
+    group.converges();
+    group.director.sleep(Duration.ofSeconds(1));
+  }
+
   /** Heals the network, and returns a set whose members are cut off from all others. */
   private static Set<NodeId> cutOff(Group group) {
     var away = new HashSet<NodeId>();
