@@ -14,5 +14,4 @@ a second for a production shard that is down. That shard is asked again until it
 
 **Test.** `RestoreTest.aCatalogThatIsOlderThanProductionChangesNothing`.
 
-**Left open.** There is no way to rebuild a lost catalog from production. Changes of users that are made while every production shard is down can carry an old
-catalog past the marks.
+**Left open.** There is no way to rebuild a lost catalog from production.

@@ -5,7 +5,7 @@ a merge never applies part of a branch's schema.
 Trigger: the catalog's folder is restored from a copy that is one ALTER TABLE of a branch old.
 Right: the catalog refuses, or the merge brings both columns. The control's copy is made after the second ALTER.
 
-Status: open
+Status: fixed
 """
 
 import shutil

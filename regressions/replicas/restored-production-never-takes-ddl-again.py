@@ -5,7 +5,7 @@ lost, and dropping every branch is all that is asked. `status` tells the truth.
 Trigger: production's only replica is restored from a copy that is one CREATE TABLE old. Then every node is restarted.
 Right: DDL works, or `status` names the mismatch as it does for an older catalog. The control's copy is made after the CREATE TABLE.
 
-Status: open
+Status: fixed
 """
 
 import shutil
@@ -41,18 +41,17 @@ def main():
     cluster.kill("production-1", signal.SIGTERM)
     shutil.rmtree(cluster.data("production-1"))
     shutil.copytree(f"{cluster.dir}/backup", cluster.data("production-1"))
-    if cluster.cli("up")[0]:
-        return
+    cluster.cli("up")
     got = {"read of an old table": attempt(cluster, "SELECT * FROM t")}
     cluster.must("down")
-    cluster.must("up")
+    cluster.cli("up")
     got["read after a restart of all"] = attempt(cluster, "SELECT * FROM t")
     got["lost table made again"] = attempt(
         cluster, "CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY)"
     ) or attempt(cluster, "SELECT * FROM payments")
     got["new table"] = attempt(cluster, "CREATE TABLE z (id int PRIMARY KEY)")
-    if all(node["up"] for node in cluster.nodes()):
-        expect(got, dict.fromkeys(got), "errors while status has every node up")
+    if not any("older than the catalog" in node.get("problem", "") for node in cluster.nodes()):
+        expect(got, dict.fromkeys(got), "errors while status names no mismatch")
 
 
 run(main)

@@ -237,7 +237,8 @@ public final class Catalog implements AutoCloseable {
     var staleness = new StalenessCheck(leader);
     var dispatcher = new Dispatcher(leader);
     office = new Office(term, leading, new DdlService(leader), staleness);
-    during(term, "catalog-staleness", staleness::run);
+    during(term, "catalog-staleness", staleness::watchProduction);
+    during(term, "catalog-branch-check", staleness::checkBranches);
     during(
         term,
         "catalog-dispatcher",

@@ -105,6 +105,11 @@ final class FakeShards {
     shards.forEach(shard -> shard.branches.clear());
   }
 
+  /** Gives a shard an older schema, and returns the one that it had. */
+  synchronized Schema replaceSchema(int shard, Schema schema) {
+    return shards.get(shard).schemas.put(DatabaseId.PRODUCTION, schema);
+  }
+
   synchronized boolean hasMirror() {
     return shards.stream().anyMatch(shard -> shard.mirror);
   }

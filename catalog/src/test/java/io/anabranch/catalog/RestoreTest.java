@@ -7,9 +7,11 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.protocol.control.HealthRequests;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +29,54 @@ class RestoreTest extends CatalogFixture {
     assertProblem(
         Kind.REFUSED, "older than production", () -> admin.addUser("ana", List.of(Role.DEVELOPER)));
     assertThat(admin.url("production").url()).startsWith("postgresql://admin:");
+  }
+
+  @Test
+  void anOlderCatalogChangesNothingWhileProductionIsDownEither() {
+    catalog.network.lose((_, to) -> to.name().startsWith(NodeKind.PRODUCTION_SHARD.toString()));
+    catalog.restartAllEmpty();
+    catalog
+        .scheduler
+        .after(Duration.ofSeconds(4))
+        .thenRun(() -> catalog.network.lose((_, _) -> false));
+    assertProblem(
+        Kind.REFUSED, "older than production", () -> admin.addUser("ana", List.of(Role.DEVELOPER)));
+  }
+
+  @Test
+  void aBranchWhoseEditTheCatalogHasForgottenCanOnlyBeDropped() {
+    catalog.approved("other", "ALTER TABLE t ADD COLUMN o int");
+    catalog.approved("b", "ALTER TABLE t ADD COLUMN first int");
+    Runnable restore = catalog.backUp();
+    catalog.ddl("b", "ALTER TABLE t ADD COLUMN second int");
+    restore.run();
+
+    String words = "older than the schema of branch b";
+    assertProblem(Kind.REFUSED, words, () -> admin.applyMerge("b", false));
+    assertProblem(Kind.REFUSED, words, () -> admin.requestMerge("b"));
+    assertProblem(Kind.REFUSED, words, () -> admin.diff("b"));
+    assertThat(admin.branchStatus("b").problem()).contains(words);
+    assertSqlError(
+        SqlState.OBJECT_IN_USE,
+        words,
+        () -> catalog.ddl("b", "ALTER TABLE t ADD COLUMN third int"));
+    admin.await(admin.dropBranch("b"), _ -> {});
+    assertThat(catalog.merge("other", false).state()).isEqualTo(MergeStatus.State.MERGED);
+  }
+
+  @Test
+  void productionThatIsOlderThanTheCatalogIsReportedUntilItIsBack() {
+    Schema latest = catalog.production.replaceSchema(1, Schema.EMPTY);
+    catalog.await(() -> catalog.problem().isPresent());
+    assertSqlError(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "production is older than the catalog",
+        () -> catalog.ddl("production", "CREATE TABLE u (id int PRIMARY KEY)"));
+    admin.addUser("ana", List.of(Role.DEVELOPER));
+
+    catalog.production.replaceSchema(1, latest);
+    catalog.ddl("production", "CREATE TABLE u (id int PRIMARY KEY)");
+    assertThat(catalog.problem()).isEmpty();
   }
 
   @Test

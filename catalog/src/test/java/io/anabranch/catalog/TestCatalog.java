@@ -28,10 +28,12 @@ import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.sql.print.SqlPrinter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,6 +139,33 @@ final class TestCatalog implements AutoCloseable {
     replicas.values().forEach(Catalog::close);
     ids.forEach(id -> Folders.delete(folder.resolve(id.name())));
     ids.forEach(this::start);
+  }
+
+  /** Copies the folders of the stopped replicas, and returns what puts the copies back. */
+  Runnable backUp() {
+    replicas.values().forEach(Catalog::close);
+    ids.forEach(id -> copy(folder.resolve(id.name()), folder.resolve(id.name() + "-copy")));
+    ids.forEach(this::start);
+    return () -> {
+      replicas.values().forEach(Catalog::close);
+      ids.forEach(id -> Folders.delete(folder.resolve(id.name())));
+      ids.forEach(id -> copy(folder.resolve(id.name() + "-copy"), folder.resolve(id.name())));
+      ids.forEach(this::start);
+    };
+  }
+
+  private static void copy(Path from, Path to) {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Optional<String> problem() {
+    return replicas.values().stream().flatMap(replica -> replica.problem().stream()).findAny();
   }
 
   List<URI> addresses() {

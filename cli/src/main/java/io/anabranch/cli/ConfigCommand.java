@@ -4,11 +4,9 @@ import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ClusterFile;
-import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.net.Topology;
-import io.anabranch.net.tls.Authority;
 import io.anabranch.node.ClusterCredentials;
 import io.anabranch.node.Placement;
 import java.io.IOException;
@@ -124,14 +122,9 @@ final class ConfigCommand extends Subcommand {
       @Option(names = "--port", paramLabel = "PORT", description = "Default: the old machine's.")
           @Nullable Integer port)
       throws IOException {
-    ClusterFile changed = ClusterFile.read(file).replacing(id, host, port);
+    ClusterFile changed = ClusterCredentials.replace(file, id, host, port);
     ClusterConfig config = changed.resolve(file);
     NodeConfig node = config.node(id);
-    if (!Files.exists(config.credentials().resolve(Authority.KEY_FILE))) {
-      throw new ConfigException(
-          "run this where the cluster's " + Authority.KEY_FILE + " is, in " + config.credentials());
-    }
-    ClusterCredentials.issue(config, node);
     Files.copy(
         file,
         file.resolveSibling(file.getFileName() + ".before"),

@@ -2,6 +2,8 @@ package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.ClusterFile;
+import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Secrets;
@@ -16,7 +18,9 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the credentials of a cluster file. A node's folder holds only what that node may know. */
 public final class ClusterCredentials {
@@ -34,12 +38,43 @@ public final class ClusterCredentials {
   public static List<NodeConfig> generate(ClusterConfig config) throws IOException {
     var issued = new ArrayList<NodeConfig>();
     for (NodeConfig node : config.nodes()) {
-      if (!Authority.hasIssued(identityOf(node), config.credentials(node))) {
+      if (issuedGeneration(config, node) > node.generation()) {
+        throw new ConfigException(
+            node.id()
+                + " has been replaced since "
+                + config.file()
+                + " was written; use the latest cluster file");
+      }
+      if (!Authority.issuedIn(config.credentials(node)).equals(Optional.of(identityOf(node)))) {
         issue(config, node);
         issued.add(node);
       }
     }
     return issued;
+  }
+
+  /**
+   * Certifies a new machine for a node, and returns the cluster file that names it. Its generation
+   * is later than any issued here, even if the file is old, or two machines would hold one place.
+   */
+  public static ClusterFile replace(Path file, String id, String host, @Nullable Integer port)
+      throws IOException {
+    ClusterFile changed = ClusterFile.read(file);
+    ClusterConfig config;
+    do {
+      changed = changed.replacing(id, host, port);
+      config = changed.resolve(file);
+    } while (config.node(id).generation() <= issuedGeneration(config, config.node(id)));
+    if (!Files.exists(config.credentials().resolve(Authority.KEY_FILE))) {
+      throw new ConfigException(
+          "run this where the cluster's " + Authority.KEY_FILE + " is, in " + config.credentials());
+    }
+    issue(config, config.node(id));
+    return changed;
+  }
+
+  private static int issuedGeneration(ClusterConfig config, NodeConfig node) throws IOException {
+    return Authority.issuedIn(config.credentials(node)).map(Identity::generation).orElse(0);
   }
 
   public static void issue(ClusterConfig config, NodeConfig node) throws IOException {

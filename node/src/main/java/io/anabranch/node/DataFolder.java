@@ -1,5 +1,6 @@
 package io.anabranch.node;
 
+import com.google.common.hash.Hashing;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
@@ -13,12 +14,15 @@ import io.anabranch.net.tcp.AddressBook;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -28,15 +32,63 @@ import org.slf4j.LoggerFactory;
 /** A node's folder, locked against a second process and labelled against use by another node. */
 final class DataFolder implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
-  private static final int FORMAT = 1;
+
+  /** Releases before 0.3.0 wrote format 1 and refuse any other. They would misread later logs. */
+  private static final int FORMAT = 2;
+
+  /** Either vouches for the folder, so that one bad block does not stop the node. */
+  private static final List<String> LABELS = List.of("label", "label.copy");
 
   /** A process that was just killed holds its lock until the kernel has torn it down. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(15);
 
-  private record Label(int format, NodeId owner, Topology topology) {}
+  private record Label(int format, NodeId owner, Topology topology) {
+    /** Returns why a folder with this label is not the wanted one, if it is not. */
+    Optional<String> mismatch(Label wanted, Path folder) {
+      if (format > wanted.format) {
+        return Optional.of(
+            folder + " is in format " + format + ", but this version reads format " + FORMAT);
+      }
+      if (!owner.equals(wanted.owner)) {
+        return Optional.of(folder + " holds the data of " + owner + ", not of " + wanted.owner);
+      }
+      return topology.equals(wanted.topology)
+          ? Optional.empty()
+          : Optional.of(
+              "the cluster file places shards differently than when "
+                  + folder
+                  + " was created. Restore shards, replicas, and the ids and zones of the shard and catalog nodes.");
+    }
+  }
 
-  /** Generations mean something only under the authority that certified them. 0.2.0 named none. */
-  private record Addresses(Map<NodeId, AddressBook.Entry> entries, @Nullable Bytes authority) {}
+  /**
+   * Generations mean something only under the authority that certified them. A damaged one would
+   * shut a sound machine out. 0.2.0 wrote neither authority nor checksum.
+   */
+  private record Addresses(
+      Map<NodeId, AddressBook.Entry> entries, @Nullable Bytes authority, @Nullable Long checksum) {
+    static Addresses of(Map<NodeId, AddressBook.Entry> entries, Bytes authority) {
+      return new Addresses(entries, authority, checksumOf(entries));
+    }
+
+    boolean intact() {
+      return checksum == null || checksum == checksumOf(entries);
+    }
+
+    private static long checksumOf(Map<NodeId, AddressBook.Entry> entries) {
+      long sum = 0;
+      for (var entry : entries.entrySet()) {
+        sum +=
+            Hashing.crc32c()
+                .newHasher()
+                .putUnencodedChars(entry.getKey().name())
+                .putBytes(Wire.encode(AddressBook.Entry.class, entry.getValue()).array())
+                .hash()
+                .padToLong();
+      }
+      return sum;
+    }
+  }
 
   private final Path path;
   private final FileChannel lock;
@@ -80,9 +132,7 @@ final class DataFolder implements java.io.Closeable {
                   ? Placement.shardsOn(node, topology)
                   : List.of();
         };
-    if (node.generation() > 1
-        && !lossAccepted.containsAll(alone)
-        && !Files.exists(node.dataDir().resolve("label"))) {
+    if (node.generation() > 1 && !lossAccepted.containsAll(alone) && !isLabelled(node.dataDir())) {
       throw new ConfigException(
           "%s replaces a machine that held the only replica of shards %s, and has no peer to copy them from. Copy that machine's data folder to %s. To start empty, give --accept-data-loss for each of them."
               .formatted(node.id(), alone, node.dataDir()));
@@ -106,10 +156,11 @@ final class DataFolder implements java.io.Closeable {
       throws IOException {
     Path file = path.resolve("addresses");
     var entries = new HashMap<NodeId, AddressBook.Entry>();
-    if (Files.exists(file)) {
-      Addresses saved = read(Addresses.class, file);
+    // Without a sound file, the peers tell of each replacement again.
+    Addresses saved = read(Addresses.class, file).filter(Addresses::intact).orElse(null);
+    if (saved != null) {
       if (saved.authority == null) {
-        save(file, new Addresses(saved.entries, authority));
+        save(file, Addresses.of(saved.entries, authority));
       }
       if (saved.authority == null || saved.authority.equals(authority)) {
         entries.putAll(saved.entries);
@@ -127,7 +178,7 @@ final class DataFolder implements java.io.Closeable {
         changed ->
             writer.execute(() -> {
               try {
-                save(file, new Addresses(changed, authority));
+                save(file, Addresses.of(changed, authority));
               } catch (IOException e) {
                 LOG.warn(
                     "Could not save the new addresses; their nodes will announce them again", e);
@@ -154,34 +205,38 @@ final class DataFolder implements java.io.Closeable {
     }
   }
 
+  private static boolean isLabelled(Path folder) {
+    return LABELS.stream().map(folder::resolve).anyMatch(Files::exists);
+  }
+
   private void claim(Label wanted) throws IOException {
-    Path file = path.resolve("label");
-    if (!Files.exists(file)) {
-      DurableFiles.write(file, Wire.encode(Label.class, wanted).array());
-      return;
+    List<Label> found =
+        LABELS.stream().flatMap(name -> read(Label.class, path.resolve(name)).stream()).toList();
+    if (found.isEmpty() && isLabelled(path)) {
+      throw new IOException(
+          "the label of %s is damaged. If the folder is that of %s, delete its files %s; otherwise give the node its own folder or an empty one"
+              .formatted(path, wanted.owner, LABELS));
     }
-    Label found = read(Label.class, file);
-    if (found.format != FORMAT) {
-      throw new ConfigException(
-          path + " is in format " + found.format + ", but this version reads format " + FORMAT);
+    if (!found.isEmpty()
+        && found.stream().allMatch(label -> label.mismatch(wanted, path).isPresent())) {
+      throw new ConfigException(found.getFirst().mismatch(wanted, path).orElseThrow());
     }
-    if (!found.owner.equals(wanted.owner)) {
-      throw new ConfigException(
-          path + " holds the data of " + found.owner + ", not of " + wanted.owner);
-    }
-    if (!found.topology.equals(wanted.topology)) {
-      throw new ConfigException(
-          "the cluster file places shards differently than when "
-              + path
-              + " was created. Restore shards, replicas, and the ids and zones of the shard and catalog nodes.");
+    if (Collections.frequency(found, wanted) < LABELS.size()) {
+      for (String name : LABELS) {
+        DurableFiles.write(path.resolve(name), Wire.encode(Label.class, wanted).array());
+      }
     }
   }
 
-  private static <T> T read(Class<T> type, Path file) throws IOException {
+  /** Returns nothing if the file is missing, unreadable or damaged. */
+  private static <T> Optional<T> read(Class<T> type, Path file) {
     try {
-      return Wire.decode(type, Bytes.wrap(Files.readAllBytes(file)));
-    } catch (WireException e) {
-      throw new IOException(file + " is damaged: " + e.getMessage(), e);
+      return Optional.of(Wire.decode(type, Bytes.wrap(Files.readAllBytes(file))));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException | WireException e) {
+      LOG.warn("{} is damaged: {}", file, e.toString());
+      return Optional.empty();
     }
   }
 }

@@ -130,6 +130,61 @@ class PlacementTest {
   }
 
   @Test
+  void noFlippedBitInALabelOrTheAddressesStopsOrMisleadsTheNode() throws IOException {
+    ClusterConfig config = cluster(1, 3, 3);
+    NodeConfig node = config.node("production-shard0");
+    var peer = new NodeId("production-shard1");
+    var known = new AddressBook.Entry("production-shard1.test", config.node(peer.name()).port(), 1);
+    Bytes own = Bytes.wrap(new byte[] {1});
+    try (var data = DataFolder.open(node, Placement.of(config))) {
+      record Released(Map<NodeId, AddressBook.Entry> entries) {}
+      DurableFiles.write(
+          data.resolve("addresses"),
+          Wire.encode(Released.class, new Released(Map.of(peer, known))).array());
+      data.addressBook(config, own, Runnable::run);
+    }
+    for (String name : List.of("label", "addresses")) {
+      Path file = node.dataDir().resolve(name);
+      byte[] sound = Files.readAllBytes(file);
+      for (int at = 0; at < Math.min(sound.length, 80); at++) {
+        byte[] damaged = sound.clone();
+        damaged[at] ^= 4;
+        Files.write(file, damaged);
+        try (var data = DataFolder.open(node, Placement.of(config))) {
+          assertThat(data.addressBook(config, own, Runnable::run).find(peer)).contains(known);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aFolderOfAnEarlierReleaseIsClosedToItOnceOpened() throws IOException {
+    record Label(int format, NodeId owner, Topology topology) {}
+    ClusterConfig config = cluster(1, 3, 3);
+    NodeConfig node = config.node("production-shard0");
+    Path file = Files.createDirectories(node.dataDir()).resolve("label");
+    Files.write(
+        file,
+        Wire.encode(Label.class, new Label(1, new NodeId(node.id()), Placement.of(config)))
+            .array());
+    DataFolder.open(node, Placement.of(config)).close();
+    assertThat(Wire.decode(Label.class, Bytes.wrap(Files.readAllBytes(file))).format())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void anOlderClusterFileIssuesNoGenerationASecondTime() throws IOException {
+    ClusterConfig config = cluster(1, 3, 3);
+    String id = "production-shard0";
+    ClusterCredentials.generate(config);
+    ClusterCredentials.replace(config.file(), id, "second.test", null);
+    ClusterFile again = ClusterCredentials.replace(config.file(), id, "third.test", null);
+    assertThat(again.resolve(config.file()).node(id).generation()).isEqualTo(3);
+    assertThatThrownBy(() -> ClusterCredentials.generate(config))
+        .hasMessageContaining("has been replaced since");
+  }
+
+  @Test
   void aMissingSettingHidesNoOtherMistake() throws IOException {
     Path file = cluster(2, 3, 3).file();
     Files.writeString(

@@ -231,6 +231,10 @@ final class Route implements LeaderFinder.Listener {
       target = null;
       problem = refusal.getMessage();
       mayHaveArrived |= refusal instanceof CallException.OutcomeUnknown;
+      if (way.equals(tried)) {
+        // A shard that was put back from older copies goes on in a lower term.
+        leaderTerm = 0;
+      }
       if (way.equals(tried) && refusal instanceof CallException.NotLeader notLeader) {
         NodeId hint = notLeader.hint();
         way = hint != null && replicas.contains(hint) ? new Way(hint, null) : way;

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -23,6 +24,7 @@ public final class SimulatedDisk {
   private static final class Content {
     byte[] current = {};
     byte[] durable = {};
+    boolean unreadable;
   }
 
   private final World world;
@@ -90,6 +92,11 @@ public final class SimulatedDisk {
       content.durable[at] ^= 0x10;
       content.current[at] ^= 0x10;
     }
+  }
+
+  /** Makes every read of a file fail, until another takes its name. */
+  public void makeUnreadable(String name) {
+    Objects.requireNonNull(names.get(name)).unreadable = true;
   }
 
   /** Deletes the files whose names end so. */
@@ -181,7 +188,10 @@ public final class SimulatedDisk {
       }
 
       @Override
-      public ByteBuffer read(long offset, int length) {
+      public ByteBuffer read(long offset, int length) throws IOException {
+        if (content.unreadable) {
+          throw new IOException("Input/output error");
+        }
         return ByteBuffer.wrap(
             Arrays.copyOfRange(content.current, (int) offset, (int) offset + length));
       }

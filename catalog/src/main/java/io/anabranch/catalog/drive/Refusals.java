@@ -96,6 +96,12 @@ public final class Refusals {
     return count == 1 ? "1 row" : count + " rows";
   }
 
+  /** Says that the catalog is from a copy that is older than a change of a branch's schema. */
+  public static String forgottenBranch(String name) {
+    return "the catalog is older than the schema of branch %1$s, so that cannot be compared, changed or merged. Give the catalog its latest data folders back, or run: anabranch branch drop %1$s"
+        .formatted(name);
+  }
+
   /** Says that a shard has no trace of a branch, since all its replicas have lost their disks. */
   public static String lostBranch(String name) {
     return "the branch cluster has lost branch %1$s, with its own rows; an approved merge can still be applied, or run: anabranch branch drop %1$s"

@@ -1,8 +1,15 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.protocol.BranchRequests.BranchReport;
+import io.anabranch.protocol.BranchRequests.Inspect;
+import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.CatalogMarks;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
@@ -15,66 +22,107 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out whether production has had orders that this catalog does not remember, as after all its
- * replicas were emptied or put back from older copies. Such a catalog would use ids and versions a
- * second time, so it must change nothing. A restore starts a new term, so each term checks once.
+ * Compares the catalog with the shards, since either may have been emptied or put back from older
+ * copies. A catalog that is older than production would use ids and versions a second time, so it
+ * must change nothing. Production that is older than the catalog can take no change of schema.
  */
 public final class StalenessCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StalenessCheck.class);
 
-  /** The catalog must work while a production shard is down, so it waits only this long. */
+  /** The catalog must work while a shard is down, so it waits only this long. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
+  /** A restore of production starts no new term of the catalog, so the check is repeated. */
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
   private final Leader leader;
   private final Term term;
   private final CompletableFuture<Done> firstLook = new CompletableFuture<>();
+  private final CompletableFuture<Done> firstLookAtBranches = new CompletableFuture<>();
+  private volatile boolean heardAny;
   private volatile boolean heardAll;
-  private volatile @Nullable String problem;
+  private volatile @Nullable String olderCatalog;
+  private volatile @Nullable String olderProduction;
 
   public StalenessCheck(Leader leader) {
     this.leader = leader;
     this.term = leader.term();
   }
 
-  /** Looks until every shard has answered or one is ahead, and then waits for the term to end. */
-  public void run() {
-    try {
-      look();
-    } finally {
-      firstLook.complete(Done.DONE);
+  /** Watches production until the term ends. */
+  public void watchProduction() {
+    while (olderCatalog == null) {
+      try {
+        look();
+      } finally {
+        firstLook.complete(Done.DONE);
+      }
+      term.awaitUntil(_ -> false, heardAll ? PERIOD : RETRY_PAUSE);
     }
-    while (!heardAll && problem == null) {
-      leader.scheduler().sleep(RETRY_PAUSE);
-      look();
+    awaitEndOfTerm();
+  }
+
+  /**
+   * Marks the branches whose schema has changed in ways that the catalog does not remember. A
+   * restore of the catalog starts a new term, so each term does that once.
+   */
+  public void checkBranches() {
+    try {
+      while (!term.state().branches().isEmpty() && !lookAtBranches()) {
+        firstLookAtBranches.complete(Done.DONE);
+        term.awaitUntil(_ -> false, RETRY_PAUSE);
+      }
+    } finally {
+      firstLookAtBranches.complete(Done.DONE);
     }
     awaitEndOfTerm();
   }
 
   /** Returns what has been found so far, without waiting. Any thread. */
   public Optional<String> problem() {
-    return Optional.ofNullable(problem);
+    return Optional.ofNullable(olderCatalog).or(() -> Optional.ofNullable(olderProduction));
   }
 
-  /** Returns what has been found, once the shards that are up have been asked. */
+  /**
+   * Returns why the catalog takes no commands, once the shards that are up have been asked.
+   *
+   * @throws CallException if no shard of production has answered yet
+   */
   public Optional<String> awaitProblem() {
-    leader.scheduler().await(firstLook);
-    return problem();
+    leader.scheduler().await(firstLookAtBranches);
+    requireHeard();
+    return Optional.ofNullable(olderCatalog);
   }
 
-  /** Like {@link #awaitProblem}, but first gives any shard that was down another chance. */
+  /** Returns why production's schema cannot change. It waits for nothing of the branch cluster. */
   public Optional<String> lookAgain() {
-    if (awaitProblem().isEmpty() && !heardAll) {
+    leader.scheduler().await(firstLook);
+    if (olderCatalog == null && (!heardAll || olderProduction != null)) {
       look();
     }
+    requireHeard();
     return problem();
   }
 
   /** Returns only if the catalog may act. */
   public void awaitAllClear() {
-    if (awaitProblem().isPresent()) {
+    leader.scheduler().await(firstLook);
+    while (!heardAny) {
+      term.awaitUntil(_ -> false, RETRY_PAUSE);
+    }
+    if (olderCatalog != null) {
       awaitEndOfTerm();
+    }
+  }
+
+  /** Each command raises the catalog's counters, and could so hide for good that it is older. */
+  private void requireHeard() {
+    leader.scheduler().await(firstLook);
+    if (!heardAny) {
+      throw new CallException.NotDelivered(
+          "a new leader of the catalog waits for any shard of production, in case its own data is old");
     }
   }
 
@@ -85,6 +133,7 @@ public final class StalenessCheck {
   }
 
   private void look() {
+    long recorded = term.state().production().current().version();
     List<CatalogMarks> shards = leader.production().askWhoever(new ReadCatalogMarks(), PATIENCE);
     // The state must cover every order that the shards had, also those of a later leader.
     term.confirm();
@@ -93,20 +142,32 @@ public final class StalenessCheck {
         .flatMap(marks -> forgotten(state, marks).stream())
         .findFirst()
         .ifPresent(what -> {
-          problem =
+          olderCatalog =
               "the catalog is older than production, which has had "
                   + what
                   + " since. It changes nothing until its replicas have their latest data folders back";
-          LOG.error("Refusing all changes: {}", problem);
+          LOG.error("Refusing all changes: {}", olderCatalog);
         });
-    if (shards.size() == leader.production().count()) {
+    long lowest = shards.stream().mapToLong(CatalogMarks::schemaVersion).min().orElse(recorded);
+    boolean all = shards.size() == leader.production().count();
+    if (lowest < recorded) {
+      olderProduction =
+          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, or the catalog and all shards have copies of one moment"
+              .formatted(lowest, recorded);
+    } else if (all) {
+      olderProduction = null;
+    }
+    if (!shards.isEmpty()) {
+      heardAny = true;
+    }
+    if (all) {
       heardAll = true;
     }
   }
 
   private static Optional<String> forgotten(CatalogState state, CatalogMarks marks) {
-    int swapping = state.attempting(DatabaseId.PRODUCTION).isPresent() ? 1 : 0;
-    if (marks.schemaVersion() > state.production().current().version() + swapping) {
+    if (marks.schemaVersion()
+        > highestVersion(state, DatabaseId.PRODUCTION, state.production().current().version())) {
       return Optional.of("schema changes");
     }
     if (marks.noticeVersion() > state.usersVersion()) {
@@ -115,5 +176,37 @@ public final class StalenessCheck {
     return marks.highestNumber() > state.lastNumber()
         ? Optional.of("commands for branches or merges")
         : Optional.empty();
+  }
+
+  /** Returns whether every branch shard answered. */
+  private boolean lookAtBranches() {
+    List<ShardReport> shards = leader.branches().askWhoever(new Inspect(), PATIENCE);
+    term.confirm();
+    term.update(draft ->
+        shards.stream()
+            .flatMap(shard -> shard.branches().stream())
+            .forEach(report -> markIfForgotten(draft, report)));
+    return shards.size() == leader.branches().count();
+  }
+
+  private static void markIfForgotten(Draft draft, BranchReport report) {
+    Branch branch = draft.state().branches().get(report.branch());
+    if (branch != null
+        && !branch.isForgotten()
+        && report.schemaVersion()
+            > highestVersion(draft.state(), branch.id(), branch.definition().version())) {
+      draft.put(branch.asForgotten());
+      Failure forgotten = Failure.refused(Refusals.forgottenBranch(branch.name()));
+      draft
+          .state()
+          .latestMerge(branch.id())
+          .filter(merge -> merge.isOpen() && !merge.isUnderWay())
+          .ifPresent(merge -> draft.put(merge.stopped(forgotten, draft.now())));
+    }
+  }
+
+  /** The shards of an open attempt may have swapped already. */
+  private static long highestVersion(CatalogState state, DatabaseId database, long recorded) {
+    return recorded + (state.attempting(database).isPresent() ? 1 : 0);
   }
 }

@@ -80,6 +80,7 @@ final class BranchCommands {
                   Branch.Definition.unedited(state.production().current().version()),
                   0,
                   null,
+                  null,
                   null);
           draft.put(branch);
           draft.put(

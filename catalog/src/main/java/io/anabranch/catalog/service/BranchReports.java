@@ -109,6 +109,9 @@ final class BranchReports {
     if (shards.size() < count) {
       return "no answer from %d of %d branch shards".formatted(count - shards.size(), count);
     }
+    if (branch.isForgotten()) {
+      return Refusals.forgottenBranch(branch.name());
+    }
     if (isLost(branch, shards)) {
       return Refusals.lostBranch(branch.name());
     }

@@ -3,6 +3,7 @@ package io.anabranch.catalog.service;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
+import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -42,7 +43,14 @@ final class Guards {
     if (branch.phase() == Branch.Phase.SEEDING) {
       throw refused("branch " + name + " is still seeding");
     }
+    requireRemembered(branch);
     return branch;
+  }
+
+  private static void requireRemembered(Branch branch) {
+    if (branch.isForgotten()) {
+      throw refused(Refusals.forgottenBranch(branch.name()));
+    }
   }
 
   static void requireNoMergeUnderWay(CatalogState state, Branch branch) {
@@ -70,6 +78,10 @@ final class Guards {
   }
 
   static void enqueue(Draft draft, Task task) {
+    Branch branch = draft.state().branches().get(task.database());
+    if (branch != null) {
+      requireRemembered(branch);
+    }
     if (draft.state().queue(task.database()).size() >= MAX_QUEUED_TASKS) {
       throw refused(MAX_QUEUED_TASKS + " commands are already waiting on " + task.databaseName());
     }

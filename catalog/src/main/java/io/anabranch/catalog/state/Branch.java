@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsPerSecond how fast its last large DDL rebuilt rows, or 0
  * @param countedAge if it expires, how long leaders have seen it live; null until they have
  * @param rebased the last time that it was rebased unasked, if ever
+ * @param forgotten true if its shards have a later schema, which an older copy of the catalog lacks
  */
 public record Branch(
     DatabaseId id,
@@ -27,7 +28,8 @@ public record Branch(
     Definition definition,
     long rowsPerSecond,
     @Nullable Duration countedAge,
-    @Nullable Rebased rebased) {
+    @Nullable Rebased rebased,
+    @Nullable Boolean forgotten) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(Instant time, List<String> tables) {}
 
@@ -102,11 +104,13 @@ public record Branch(
         definition,
         rowsPerSecond,
         countedAge,
-        rebased);
+        rebased,
+        forgotten);
   }
 
   public Branch with(Definition next) {
-    return new Branch(id, name, created, expires, phase, next, rowsPerSecond, countedAge, rebased);
+    return new Branch(
+        id, name, created, expires, phase, next, rowsPerSecond, countedAge, rebased, forgotten);
   }
 
   public Duration age() {
@@ -114,11 +118,30 @@ public record Branch(
   }
 
   public Branch withAge(Duration age) {
-    return new Branch(id, name, created, expires, phase, definition, rowsPerSecond, age, rebased);
+    return new Branch(
+        id, name, created, expires, phase, definition, rowsPerSecond, age, rebased, forgotten);
   }
 
   public Branch with(Rebased latest) {
     return new Branch(
-        id, name, created, expires, phase, definition, rowsPerSecond, countedAge, latest);
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        definition,
+        rowsPerSecond,
+        countedAge,
+        latest,
+        forgotten);
+  }
+
+  public boolean isForgotten() {
+    return forgotten != null;
+  }
+
+  public Branch asForgotten() {
+    return new Branch(
+        id, name, created, expires, phase, definition, rowsPerSecond, countedAge, rebased, true);
   }
 }

@@ -81,6 +81,7 @@ public final class Bystander {
     SchemaChange edits = branch.definition().edits();
     return (branch.phase() == Branch.Phase.LIVE || branch.phase() == Branch.Phase.SEEDING)
         && state.latestMerge(branch.id()).filter(Merge::isUnderWay).isEmpty()
+        && !branch.isForgotten()
         && !isQueued(Task.Adopt.class)
         && rewritten.stream().allMatch(table -> edits.find(table.id()).isEmpty());
   }

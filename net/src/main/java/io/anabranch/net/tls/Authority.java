@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Optional;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -116,11 +117,13 @@ public final class Authority {
     }
   }
 
-  /** Whether a folder holds a certificate for this identity. */
-  public static boolean hasIssued(Identity identity, Path folder) throws IOException {
+  /** Returns whom the certificate in a folder names, if there is one. */
+  public static Optional<Identity> issuedIn(Path folder) throws IOException {
     Path file = folder.resolve(Credentials.CERTIFICATE_FILE);
     try {
-      return Files.exists(file) && Identity.of(Pem.readCertificate(file)).equals(identity);
+      return Files.exists(file)
+          ? Optional.of(Identity.of(Pem.readCertificate(file)))
+          : Optional.empty();
     } catch (GeneralSecurityException e) {
       throw new IOException(file + " is not a certificate", e);
     }

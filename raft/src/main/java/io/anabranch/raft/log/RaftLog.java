@@ -101,6 +101,10 @@ public final class RaftLog {
       // The process ended between installing a snapshot and restarting the log there.
       segments.startAfter(snapshot);
     }
+    if (ballot.term() < segments.terms().last().term()) {
+      // The newer slot of the ballot was lost, and terms must never fall along the log.
+      ballot = ballot.withVote(segments.terms().last().term(), config.self());
+    }
     if (!hasPeers && applied > segments.terms().lastIndex()) {
       // Nobody can resend what the log lost, and nobody can contradict the term given to it.
       segments.startAfter(new Position(ballot.term(), applied));

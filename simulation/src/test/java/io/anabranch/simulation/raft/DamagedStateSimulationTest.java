@@ -5,6 +5,8 @@ import io.anabranch.simulation.raft.Member.Damage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage that no work has run into, in the files of a replica that is asked to lend them. */
 class DamagedStateSimulationTest {
@@ -32,6 +34,24 @@ class DamagedStateSimulationTest {
         },
         "damaged checkpoint",
         "repaired lender");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anUnreadableBallotStopsNoReplica(int size) {
+    Group.run(
+        size,
+        group -> {
+          Member damaged = group.world.pick(group.members);
+          long term = group.leader().machine.group().status().term();
+          damaged.whileDown = () -> damaged.disk.makeUnreadable("ballot");
+          damaged.process.crash();
+          group.until("it runs again", () -> damaged.process.alive());
+          group.members.forEach(member -> member.writing = true);
+          group.takesWrites();
+          group.converges();
+          group.world.check(damaged.machine.group().status().term() >= term, "terms never fall");
+        });
   }
 
   @Test
