@@ -8,8 +8,10 @@ Right: DDL works, or `status` names the mismatch as it does for an older catalog
 Status: fixed
 """
 
+import contextlib
 import shutil
 import signal
+import subprocess
 
 import psycopg2
 
@@ -41,10 +43,11 @@ def main():
     cluster.kill("production-1", signal.SIGTERM)
     shutil.rmtree(cluster.data("production-1"))
     shutil.copytree(f"{cluster.dir}/backup", cluster.data("production-1"))
-    cluster.cli("up")
+    cluster.start("production-1")
     got = {"read of an old table": attempt(cluster, "SELECT * FROM t")}
     cluster.must("down")
-    cluster.cli("up")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        cluster.cli("up", timeout=30)  # It waits for minutes for a node that reports a problem.
     got["read after a restart of all"] = attempt(cluster, "SELECT * FROM t")
     got["lost table made again"] = attempt(
         cluster, "CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY)"

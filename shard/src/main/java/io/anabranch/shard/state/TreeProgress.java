@@ -12,16 +12,23 @@ import java.util.Collection;
  *
  * @param ready whether each tree is complete or staged
  * @param copying whether any tree has yet to start being read back
+ * @param failed whether a build has failed, and has yet to be tried again
  * @param done the share of all the work, reading back included
  */
 public record TreeProgress(
-    boolean ready, boolean copying, long rowsCopied, long rowsTotal, long bytes, double done) {
+    boolean ready,
+    boolean copying,
+    boolean failed,
+    long rowsCopied,
+    long rowsTotal,
+    long bytes,
+    double done) {
   /** Reading back takes about this share of a build's processor time (journal/builder.md). */
   private static final double READ_BACK_SHARE = 1.0 / 6;
 
   /** Returns this progress with the size that another replica has found. */
   public TreeProgress sizedLike(TreeProgress other) {
-    return new TreeProgress(ready, copying, rowsCopied, other.rowsTotal, bytes, done);
+    return new TreeProgress(ready, copying, failed, rowsCopied, other.rowsTotal, bytes, done);
   }
 
   public static TreeProgress of(Store store, Collection<TreeId> trees) {
@@ -48,6 +55,7 @@ public record TreeProgress(
     return new TreeProgress(
         ready,
         copying && !ready,
+        Trees.failure(store, trees).isPresent(),
         copied >= total ? rows : (long) ((double) rows * copied / total),
         rows,
         bytes,

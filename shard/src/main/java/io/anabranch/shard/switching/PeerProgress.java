@@ -46,7 +46,7 @@ final class PeerProgress {
   /** Goes by the last answers, so that no report waits for a peer, and asks for the next ones. */
   Outlook look(BuildQuorum quorum) {
     TreeProgress own = TreeProgress.of(shard.store(), trees);
-    shard.peers().stream().filter(asked::add).forEach(this::ask);
+    askAgain();
     // Peers that have not answered may not even have begun.
     boolean copiedAlone = survey.size(quorum) == 1 && !own.copying();
     if (answers.size() < shard.peers().size()) {
@@ -67,6 +67,21 @@ final class PeerProgress {
         // A replica that has yet to start on the trees does not know their size.
         last.progress().rowsTotal() == 0 ? last.progress().sizedLike(own) : last.progress(),
         new Wait(last.progress().done(), describe(last, own)));
+  }
+
+  /** Returns whether the peers may still build the trees without this replica. */
+  boolean maySuffice(BuildQuorum quorum) {
+    askAgain();
+    return shard.peers().stream()
+            .filter(peer ->
+                !answers.containsKey(peer)
+                    || answerOf(peer).filter(last -> !last.failed()).isPresent())
+            .count()
+        >= survey.size(quorum);
+  }
+
+  private void askAgain() {
+    shard.peers().stream().filter(asked::add).forEach(this::ask);
   }
 
   private static String describe(Report last, TreeProgress own) {

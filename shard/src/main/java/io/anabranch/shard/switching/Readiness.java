@@ -81,7 +81,11 @@ final class Readiness {
     }
     Set<TreeId> trees = database.switchTrees(plan(key));
     if (!Trees.complete(store, trees)) {
-      return Trees.failure(store, trees).isPresent() ? Phase.FAILED : Phase.BUILDING;
+      // One bad disk fails nothing, since the lead goes to a replica that has finished.
+      return Trees.failure(store, trees).isPresent()
+              && !shadows(key, trees).peers.maySuffice(quorum())
+          ? Phase.FAILED
+          : Phase.BUILDING;
     }
     Shadows shadows = shadows(key, trees);
     if (shadows.quorum == null && startsEmpty(plan(key), trees)) {

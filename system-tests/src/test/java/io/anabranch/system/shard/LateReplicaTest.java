@@ -10,6 +10,7 @@ import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Wait;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Storage;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -68,6 +69,22 @@ class LateReplicaTest extends ShardsTest {
 
     releaseAll();
     assertThat(rowsOn(leader)).containsExactly("1|11", "2|21", "3|30");
+  }
+
+  @Test
+  void aBuildThatFailsOnTheLeaderAloneFailsNoSwitch() {
+    failBuilds(leader);
+    shards.alter(WIDEN);
+    assertThat(shards.table("t").scan(SHARD).rows(session)).containsExactly("1|11", "2|21");
+  }
+
+  @Test
+  void aBuildThatFailsOnAMajorityFailsTheSwitch() {
+    failBuilds(leader);
+    failBuilds(followers.getFirst());
+    shards.beginBeside(WIDEN);
+    shards.until(() -> shards.phases().get(SHARD) == Phase.FAILED);
+    assertThat(shards.progress().get(SHARD).failure()).contains("Input/output error");
   }
 
   @Test
@@ -155,6 +172,10 @@ class LateReplicaTest extends ShardsTest {
     List<String> rows = shards.table("t").scan(SHARD).rows(session);
     assertThat(shards.leader(SHARD)).isEqualTo(node);
     return rows;
+  }
+
+  private void failBuilds(NodeId node) {
+    holds.put(node, CompletableFuture.failedFuture(new IOException("Input/output error")));
   }
 
   private void hold(NodeId node) {

@@ -1,0 +1,12 @@
+# A disk error on one replica failed a DDL or a merge
+
+Found in the project's own records.
+
+**How it showed.** If a build failed on a shard's leader, the switch failed with `53000`, although both followers had built the tables. The same error on a follower cost nothing.
+
+**Cause.** The leader reported its own failure as the shard's.
+
+**Fix.** Replicas say in their progress whether a build has failed. A leader whose build failed reports that only once its peers cannot make the quorum without it, because they have
+failed too or do not answer. Until then it is just a leader with unfinished work, so the lead goes to a replica that has finished, and its own build starts again after 30 s.
+
+**Test.** `LateReplicaTest.aBuildThatFailsOnTheLeaderAloneFailsNoSwitch`, and `aBuildThatFailsOnAMajorityFailsTheSwitch` for the other side.
