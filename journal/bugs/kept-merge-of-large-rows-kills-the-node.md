@@ -12,4 +12,11 @@
 
 **Along the way.** A kept row is still twice its size. By the charge, one near 8 MB gets `53200` on a node under about 800MB until the merge is finished. The script's row only just fits.
 
-**Still open.** The script passed once after the fix. At f5cfc131, with twelve other scripts on the machine, its eighth `UPDATE` ended the node with `OutOfMemoryError` again. That was seen once, and has not been traced.
+**It showed again**, once on a busy machine, and then in both runs on two cores. A heap dump had 229 MB live for one update of a row of 14 MB.
+Such a write is staged, and that path had copies that nobody had counted: the piece was packed into a buffer that was a few bytes too short, grew by half and was copied;
+the leader joined the fragments of a command that it still held whole; and the write batch doubled for one small record after the piece, and was copied again.
+Meanwhile the feed read the previous entry three times over. With many cores the collector and the feed had finished before the peak.
+
+**Second fix.** The piece is packed at its exact size, the leader reuses its command, a large piece goes to RocksDB off the heap, and the feed cuts its slice from the entry itself.
+Applying a command of over 4 MB, draining a large row and reading one for the feed now take the node's turn for large rows, so their copies do not add up across shards.
+`ScratchTest` holds the batch to no copy, and `LogRunTest` the slices.

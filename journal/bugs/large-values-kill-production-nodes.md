@@ -12,4 +12,8 @@
 
 **Along the way.** Changing one member of an object with very many members still builds all of them.
 
-**Still open.** The script passed once after the fix. At f5cfc131, with twelve other scripts on the machine, no node exited, but the statement got `57P03`. That was seen once, and has not been traced. A guess: a loop that works on one large value for long enough counts as blocked, and gives up the lead.
+**It showed again**, as `57P03` with no exit, once on a busy machine and then on one core. The guess that a working loop was counted as stuck was wrong: with one replica that changes nothing.
+The four scans ran one after another, and the last had no first page within the gateway's 20 s of patience. A write tells its gateway every second that it is still running, but a query had no such answer.
+
+**Second fix.** A cursor whose slice is not ready after a second gives an empty page, and the gateway asks for the next, as it always has after one. A scan that is closed stops within its row, or before it starts.
+A read by key leaves the loop when it meets a value of over 1 MB. `CursorsTest` holds the empty pages.

@@ -11,3 +11,7 @@
 **Test.** `SystemSchedulerTest` makes more tasks than processors wait for one class.
 
 **Along the way.** The hang itself was not seen again, before or after. A gateway's connections and the HTTP servers still use virtual threads, since there may be thousands.
+
+**The gateway.** It loads its own classes ahead, but not those of the JDK or of libraries, so the same wait was open to it. It was not seen on a real gateway. `Carriers` now doubles the carriers while virtual threads are queued and no carrier uses the processor.
+`CarriersTest` failed with two earlier versions. The first only raised the pool's size, but the pool starts no carrier for a task that joins a queue which is neither empty nor full.
+The second asked whether a probe could start, and the probe overtook the threads that were waiting.

@@ -8,7 +8,7 @@ the stored row holds the text three times. The same UPDATE of a small column run
 
 Right: the UPDATE works and the node lives, or the merge is refused. The control merges with --keep 0.
 
-Status: open
+Status: fixed
 """
 
 import os

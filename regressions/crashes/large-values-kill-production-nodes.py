@@ -7,7 +7,7 @@ On nodes of 768MB, with no fault. The argument chooses the trigger:
 Right: the statement works or gets an error of class 53 or 54, and no node exits. The control's values are a hundredth as large.
 REPLICAS=3 shows that the gateway's retry takes the statement to the next leader.
 
-Status: open
+Status: fixed
 """
 
 import os

@@ -21,6 +21,13 @@ public final class LargeWork {
   private static final class Turn {
     @Nullable LargeWork work;
     boolean taken;
+    boolean onlySmall;
+  }
+
+  private static final class TooLarge extends RuntimeException {
+    TooLarge() {
+      super(null, null, false, false);
+    }
   }
 
   private final int largeBytes;
@@ -52,6 +59,19 @@ public final class LargeWork {
     }
   }
 
+  /** Runs work that changes nothing, or gives it up and returns null where it would need a turn. */
+  public <T> @Nullable T runIfSmall(Supplier<T> work) {
+    Turn turn = TURNS.get();
+    turn.onlySmall = true;
+    try {
+      return run(work);
+    } catch (TooLarge _) {
+      return null;
+    } finally {
+      turn.onlySmall = false;
+    }
+  }
+
   /** Waits for a turn, if this thread is in {@link #run} and is about to handle something large. */
   public static void expect(long bytes) {
     if (bytes < LEAST_BYTES) {
@@ -59,6 +79,9 @@ public final class LargeWork {
     }
     Turn turn = TURNS.get();
     if (turn.work != null && !turn.taken && bytes >= turn.work.largeBytes) {
+      if (turn.onlySmall) {
+        throw new TooLarge();
+      }
       turn.work.turns.acquireUninterruptibly();
       turn.taken = true;
     }

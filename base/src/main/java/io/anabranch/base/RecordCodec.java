@@ -2,9 +2,11 @@ package io.anabranch.base;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,7 @@ final class RecordCodec implements Codec {
 
   private final Class<?> type;
   private final @Nullable Map<Object, Encoding> encodings;
+  private final @Nullable ConcurrentMap<HashCode, Object> shared;
   private final RecordAccess access;
   // Resolved on first use, because a record may contain itself.
   private final Supplier<Field[]> fields = Suppliers.memoize(this::resolveFields);
@@ -27,6 +30,7 @@ final class RecordCodec implements Codec {
     // Weak keys are compared by identity.
     encodings =
         type.isAnnotationPresent(EncodedOnce.class) ? new MapMaker().weakKeys().makeMap() : null;
+    shared = type.isAnnotationPresent(Shared.class) ? new MapMaker().weakValues().makeMap() : null;
     access = RecordAccessors.of(type);
   }
 
@@ -70,11 +74,15 @@ final class RecordCodec implements Codec {
   @Override
   public Object read(WireInput in) {
     Field[] all = fields.get();
+    int start = in.position();
     int count = in.count();
     if (count > all.length) {
       throw new WireException(type.getName() + " has fields that this version does not know");
     }
-    return readFields(in, count);
+    Object record = readFields(in, count);
+    return shared == null
+        ? record
+        : Objects.requireNonNullElse(shared.putIfAbsent(in.hashSince(start), record), record);
   }
 
   /** Reads as many of a longer record's first fields as this type has. */

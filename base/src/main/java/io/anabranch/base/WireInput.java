@@ -1,5 +1,7 @@
 package io.anabranch.base;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
@@ -84,6 +86,15 @@ final class WireInput {
     int length = count();
     position += length;
     return new String(array, position - length, length, StandardCharsets.UTF_8);
+  }
+
+  int position() {
+    return position;
+  }
+
+  /** Returns a hash of the bytes that were read since a position. */
+  HashCode hashSince(int start) {
+    return Hashing.sha256().hashBytes(array, start, position - start);
   }
 
   void requireEnd() {

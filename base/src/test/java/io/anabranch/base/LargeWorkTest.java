@@ -33,4 +33,17 @@ class LargeWorkTest {
     LargeWork.expect(bytes);
     return true;
   }
+
+  @Test
+  void workThatMustStaySmallIsGivenUpAtItsFirstLargeValue() {
+    var work = new LargeWork(1 << 20, Long.MAX_VALUE);
+    for (int bytes : new int[] {2 << 20, 100}) {
+      String result =
+          work.runIfSmall(() -> {
+            LargeWork.expect(bytes);
+            return "done";
+          });
+      assertThat(result).isEqualTo(bytes == 100 ? "done" : null);
+    }
+  }
 }

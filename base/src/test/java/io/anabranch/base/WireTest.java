@@ -149,6 +149,17 @@ class WireTest {
     assertThat(Wire.encode(Tree.class, Wire.decode(Tree.class, deepest))).isEqualTo(deepest);
   }
 
+  @Shared
+  private record Common(String text) {}
+
+  @Test
+  void equalBytesOfASharedRecordGiveOneObject() {
+    Common first = Wire.decode(Common.class, Wire.encode(Common.class, new Common("a")));
+    assertThat(Wire.decode(Common.class, Wire.encode(Common.class, first))).isSameAs(first);
+    assertThat(Wire.decode(Common.class, Wire.encode(Common.class, new Common("b"))).text())
+        .isEqualTo("b");
+  }
+
   @EncodedOnce
   private record Kept(Map<Integer, Tree> trees) {}
 

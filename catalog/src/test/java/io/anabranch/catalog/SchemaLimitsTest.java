@@ -2,8 +2,11 @@ package io.anabranch.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,5 +47,51 @@ class SchemaLimitsTest extends CatalogFixture {
     admin.approveMerge("b", null);
     assertThat(catalog.merge("b", false).problem().message()).contains("smallest node");
     catalog.ddl("b", "DROP TABLE b0");
+  }
+
+  @Test
+  void aCostlyDefaultIsStoppedWhileItIsComputed() {
+    catalog.createBranch(admin, "b");
+    assertRefused(
+        "40 MB",
+        "b",
+        "ALTER TABLE t ADD a int DEFAULT length(greatest("
+            + each(50, "repeat('x', 10000%02d)", ", ")
+            + "))");
+  }
+
+  @Test
+  void simpleEditsCannotAddUpToACostlyConversion() {
+    catalog.ddl("production", "CREATE TABLE d (id int PRIMARY KEY, x text)");
+    catalog.createBranch(admin, "b");
+    String doubling = "ALTER TABLE d ALTER x TYPE text USING md5(x || x)";
+    for (int edit = 0; edit < 6; edit++) {
+      catalog.ddl("b", doubling);
+    }
+    assertSqlError(SqlState.STATEMENT_TOO_COMPLEX, "add up", () -> catalog.ddl("b", doubling));
+  }
+
+  @Test
+  void ddlOverWhichEveryLeaderStopsIsGivenUp() {
+    var begun = new Semaphore(0);
+    Failpoints.listen(point -> {
+      if (point.equals("catalog.ddl.binding")) {
+        begun.release();
+        throw new CallException.NotDelivered("this leader will not get past it");
+      }
+    });
+    var request = catalog.request("production", "admin", "CREATE TABLE fatal (id int PRIMARY KEY)");
+    catalog.send(catalog.productionGateway, request);
+    for (int leaders = 0; leaders < 5; leaders++) {
+      begun.drainPermits();
+      begun.acquireUninterruptibly(2);
+      catalog.restartAll();
+    }
+    assertSqlError(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "given up",
+        () -> catalog.finish(catalog.productionGateway, request));
+    Failpoints.listen(null);
+    catalog.ddl("production", "CREATE TABLE fatal (id int PRIMARY KEY)");
   }
 }

@@ -29,6 +29,7 @@ final class Expressions {
             switch (node) {
               case Expr.Pinned pinned -> pinned.operand();
               case Expr.Seeded seeded -> seeded.operand();
+              case Expr.Bounded bounded -> bounded.operand();
               case Expr.OnError onError -> onError.attempt();
               case Expr.Cast cast when Retyping.isIdle(cast) -> cast.operand();
               case Expr.Cast cast when !cast.type().isText() || cast.type().length() < 0 ->

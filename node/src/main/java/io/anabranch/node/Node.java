@@ -5,6 +5,7 @@ import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.Carriers;
 import io.anabranch.base.Loop;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.net.Lane;
@@ -81,6 +82,7 @@ public final class Node implements java.io.Closeable {
   private void assemble(ClusterConfig cluster) throws IOException {
     LOG.info("Starting {}, a {}, in {}", config.id(), Placement.kindOf(config), config.dataDir());
     Credentials credentials = readCredentials(cluster.credentials(config));
+    Carriers.watch();
     var scheduler = new SystemScheduler();
     Topology topology = Placement.of(cluster);
     DataFolder folder = parts.register(DataFolder.open(config, topology));

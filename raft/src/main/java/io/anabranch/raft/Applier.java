@@ -30,7 +30,8 @@ final class Applier<R> {
 
   private static final int MOST_BRIEF_COMMANDS = 8;
 
-  private record Proposal<R>(long index, boolean brief, CompletableFuture<R> result) {}
+  private record Proposal<R>(
+      long index, Bytes command, boolean brief, CompletableFuture<R> result) {}
 
   private record Reads(long index, List<CompletableFuture<Void>> barriers) {}
 
@@ -184,6 +185,13 @@ final class Applier<R> {
     if (fragments.isEmpty()) {
       return last;
     }
+    // A leader still has its own command in one piece, and needs no second copy.
+    for (Proposal<R> own : proposals) {
+      if (own.index() == cursor) {
+        fragments.clear();
+        return own.command();
+      }
+    }
     fragments.add(last);
     var whole = ByteBuffer.allocate(fragments.stream().mapToInt(Bytes::length).sum());
     fragments.forEach(fragment -> whole.put(fragment.array()));
@@ -251,8 +259,8 @@ final class Applier<R> {
     onProgress.run();
   }
 
-  void expect(long index, boolean brief, CompletableFuture<R> result) {
-    proposals.add(new Proposal<>(index, brief, result));
+  void expect(long index, Bytes command, boolean brief, CompletableFuture<R> result) {
+    proposals.add(new Proposal<>(index, command, brief, result));
   }
 
   void completeWhenApplied(long index, List<CompletableFuture<Void>> barriers) {

@@ -128,7 +128,9 @@ public final class Raft<R> implements RaftGroup<R> {
     }
     List<Entry> entries = fragment(term, command);
     return asLeader(
-        term, result, leadership -> applier.expect(leadership.propose(entries), brief, result));
+        term,
+        result,
+        leadership -> applier.expect(leadership.propose(entries), command, brief, result));
   }
 
   private List<Entry> fragment(long term, Bytes command) {

@@ -2,6 +2,7 @@ package io.anabranch.shard;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.budget.Priority;
@@ -9,6 +10,7 @@ import io.anabranch.raft.DamagedStateException;
 import io.anabranch.raft.StateMachine;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.leader.Leader;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardCommand.Transactional;
@@ -44,6 +46,9 @@ final class ShardMachine implements StateMachine<Long> {
   private static final long BYTES_PER_TASK = 2 << 20;
 
   private static final long NANOS_PER_TASK = Duration.ofMillis(10).toNanos();
+
+  /** A longer command holds very large rows, and is applied in the node's turn for those. */
+  private static final int LARGE_COMMAND_BYTES = 4 << 20;
 
   private record Proposal(Bytes encoded, ShardCommand command) {}
 
@@ -87,7 +92,9 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public @Nullable CompletableFuture<?> workAhead(Command next) {
-    return replica.loaded() && earlyPieces.mayTake(next)
+    return replica.loaded()
+            && next.data().length() <= LARGE_COMMAND_BYTES
+            && earlyPieces.mayTake(next)
         ? earlyPieces.write(next.index(), peek(next.data()))
         : null;
   }
@@ -99,7 +106,10 @@ final class ShardMachine implements StateMachine<Long> {
     }
     var results = new ArrayList<Long>(commands.size());
     try {
-      applyWhileAble(commands, results);
+      MemoryAccount.LARGE_ROWS.run(() -> {
+        applyWhileAble(commands, results);
+        return results;
+      });
     } catch (StoreException e) {
       // What the failed batch did in memory must go with it.
       replica.store().discardBatch();
@@ -132,6 +142,9 @@ final class ShardMachine implements StateMachine<Long> {
         break;
       }
       bytes += logged.data().length();
+      if (logged.data().length() > LARGE_COMMAND_BYTES) {
+        LargeWork.expect(logged.data().length());
+      }
       ShardCommand command = earlyPieces.restOf(logged.index(), decode(logged.data()));
       if (command instanceof ShardCommand.Advance && shared != null) {
         shared.commit(lastIndex);

@@ -27,7 +27,7 @@ public record PackedEntries(Bytes packed) {
     /** Adds an entry whose key comes in two parts. */
     public Builder add(Bytes keyStart, Bytes keyEnd, Bytes value) {
       int keyLength = keyStart.length() + keyEnd.length();
-      int bytes = 2 * Integer.BYTES + keyLength + value.length();
+      int bytes = keyStart.length() + bytesOf(keyEnd, value);
       if (out.remaining() < bytes) {
         out = ByteBuffer.allocate(out.position() + bytes + out.capacity() / 2).put(out.flip());
       }
@@ -37,8 +37,15 @@ public record PackedEntries(Bytes packed) {
     }
 
     public PackedEntries build() {
-      return new PackedEntries(Bytes.wrap(Arrays.copyOf(out.array(), out.position())));
+      return new PackedEntries(
+          Bytes.wrap(
+              out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array()));
     }
+  }
+
+  /** Returns the room that an entry takes. A builder that is given the exact sum makes no copy. */
+  public static int bytesOf(Bytes key, Bytes value) {
+    return 2 * Integer.BYTES + key.length() + value.length();
   }
 
   public void forEach(Visitor visitor) {

@@ -2,8 +2,10 @@ package io.anabranch.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,28 @@ class ScratchTest {
       replica.crash();
       Bytes kept = replica.ask(store -> store.scratch(1).get(KEY));
       assertThat(kept).isEqualTo(Bytes.utf8("early"));
+    }
+  }
+
+  @Test
+  void aVeryLargePieceTakesNoCopiesOnTheHeapAndKeepsItsPlaceInTheOrder() {
+    String large = "x".repeat(20 << 20);
+    PackedEntries piece = entry(large);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    try (var replica = new Replica(folder.resolve("store"))) {
+      replica.apply(batch -> batch.putScratch(1, entry("small")));
+      long before = threads.getCurrentThreadAllocatedBytes();
+      assertThat(replica.store.putScratchEarly(1, piece)).isTrue();
+      assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(large.length() / 2);
+      assertThat(Bytes.utf8(large).equals(replica.ask(store -> store.scratch(1).get(KEY))))
+          .isTrue();
+
+      replica.apply(batch -> {
+        batch.putScratch(1, piece);
+        batch.putScratch(1, entry("later"));
+      });
+      assertThat(Bytes.utf8("later").equals(replica.ask(store -> store.scratch(1).get(KEY))))
+          .isTrue();
     }
   }
 

@@ -22,6 +22,21 @@ public record LogRun(Bytes bytes) {
     return new LogRun(Bytes.wrap(run.array()));
   }
 
+  /** Returns the length of a run of one entry. */
+  public static int lengthOf(Bytes entry) {
+    return Integer.BYTES + entry.length();
+  }
+
+  /** Returns some bytes of such a run, without making the rest. No slice starts in the length. */
+  public static LogRun sliceOf(Bytes entry, int from, int to) {
+    ByteBuffer slice = ByteBuffer.allocate(to - from);
+    if (from == 0) {
+      slice.putInt(entry.length());
+    }
+    slice.put(entry.array(), Math.max(0, from - Integer.BYTES), slice.remaining());
+    return new LogRun(Bytes.wrap(slice.array()));
+  }
+
   /** Returns views of the entries. Damage shows as a last entry that is not intact. */
   public List<LogEntry> entries() {
     List<LogEntry> entries = new ArrayList<>();

@@ -48,7 +48,7 @@ public final class Fallibility {
     return switch (node) {
       case Expr.Cast cast -> convertsAll(cast.operand().type(), cast.type());
       case Expr.Call call -> TOTAL_FUNCTIONS.contains(call.function()) || dividesSafely(call);
-      case Expr.ExactCast _, Expr.Parameter _ -> false;
+      case Expr.ExactCast _, Expr.Parameter _, Expr.Bounded _ -> false;
       case Expr.Constant _,
           Expr.ColumnRef _,
           Expr.Compare _,

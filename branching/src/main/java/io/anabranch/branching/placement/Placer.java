@@ -5,8 +5,10 @@ import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
@@ -112,6 +114,7 @@ public final class Placer {
       TreeId rows, Index index, UnaryOperator<Expr> overRows) {
     TreeDef.Entries entries = entries(rows, index, overRows);
     Expr predicate = entries.predicate();
+    boolean bounded = EntryEncoder.isBounded(index.parts());
     return entries.parts().stream()
         .map(Index.Part::value)
         .map(value ->
@@ -121,6 +124,7 @@ public final class Placer {
                     value.type(),
                     List.of(new Expr.When(predicate, value)),
                     Exprs.constant(value.type(), null)))
+        .map(value -> bounded ? CostlyExpressions.bound(value) : value)
         .flatMap(value -> failures(rows, value).stream())
         .toList();
   }

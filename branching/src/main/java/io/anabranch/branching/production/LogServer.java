@@ -9,12 +9,12 @@ import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.NodeKind;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 final class LogServer {
   static final Set<NodeKind> READERS = Set.of(NodeKind.BRANCH_SHARD);
   private static final int PAGE_BYTES = 1 << 20;
-  private static final int SLICE_BYTES = 16 << 20;
+  private static final int SLICE_BYTES = 8 << 20;
 
   private final ShardHost host;
   private final Supplier<ProductionData> data;
@@ -91,7 +91,8 @@ final class LogServer {
       return CompletableFuture.completedFuture(
           new FeedRequests.LogPage(first, last, 0, new LogRun(Bytes.EMPTY)));
     }
-    Supplier<FeedRequests.LogPage> page = () -> readPage(store, read, first, last);
+    Supplier<FeedRequests.LogPage> page =
+        () -> MemoryAccount.LARGE_ROWS.run(() -> readPage(store, read, first, last));
     // First reads cannot outrun production's own writes, so only repeated ones are slowed.
     return read.from() > furthest.get() && firstRead.tryAcquire()
         ? host.scheduler().offload(page).whenComplete((_, _) -> firstRead.release())
@@ -103,14 +104,14 @@ final class LogServer {
     List<Bytes> entries = entries(store, read.from());
     furthest.accumulateAndGet(read.from() + entries.size() - 1, Math::max);
     // Only an entry that is a page by itself can be larger than a slice.
-    LogRun run = LogRun.of(Lists.transform(entries, LogEntry::new));
-    byte[] whole = run.bytes().array();
-    if (whole.length <= SLICE_BYTES) {
-      return new FeedRequests.LogPage(first, last, 0, run);
+    int whole = entries.size() == 1 ? LogRun.lengthOf(entries.getFirst()) : 0;
+    if (whole <= SLICE_BYTES) {
+      return new FeedRequests.LogPage(
+          first, last, 0, LogRun.of(Lists.transform(entries, LogEntry::new)));
     }
-    int end = Math.min(whole.length, read.offset() + SLICE_BYTES);
-    Bytes slice = Bytes.wrap(Arrays.copyOfRange(whole, read.offset(), end));
-    return new FeedRequests.LogPage(first, last, whole.length - end, new LogRun(slice));
+    int end = Math.min(whole, read.offset() + SLICE_BYTES);
+    return new FeedRequests.LogPage(
+        first, last, whole - end, LogRun.sliceOf(entries.getFirst(), read.offset(), end));
   }
 
   private List<Bytes> entries(Store store, long from) {

@@ -3,6 +3,7 @@ package io.anabranch.catalog.drive;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
@@ -31,6 +32,8 @@ public final class Dispatcher {
    */
   private static final int MOST_UNASKED_REBASES = 4;
 
+  private static final int MOST_STARTS = 5;
+
   private final Leader leader;
   private final Term term;
   private final CutGuard guard;
@@ -39,6 +42,9 @@ public final class Dispatcher {
   private final WindowExpiry windows;
 
   private final Set<String> started = new HashSet<>();
+
+  /** The tasks that earlier leaders left unfinished. */
+  private Set<String> inherited = Set.of();
 
   public Dispatcher(Leader leader) {
     this.leader = leader;
@@ -51,6 +57,7 @@ public final class Dispatcher {
 
   /** Runs until the term ends. */
   public void run() {
+    inherited = Set.copyOf(term.state().tasks().keySet());
     while (term.isActive()) {
       CatalogState state = term.awaitUntil(next -> !due(next).isEmpty(), AgeCounter.PERIOD);
       started.retainAll(state.tasks().keySet());
@@ -91,10 +98,16 @@ public final class Dispatcher {
 
   /** Runs a task again and again from its durable state, until it has ended or the term has. */
   private Done work(Task task) {
+    boolean counted = !inherited.contains(task.id());
     while (term.isActive()) {
       try {
         if (!term.state().tasks().containsKey(task.id())) {
           break;
+        }
+        if (!counted) {
+          countStart(task);
+          counted = true;
+          continue;
         }
         runOnce(task);
       } catch (CallException unreachable) {
@@ -116,6 +129,37 @@ public final class Dispatcher {
     }
     leader.board().clear(task);
     return Done.DONE;
+  }
+
+  /**
+   * Planning runs what a user wrote. If that ends the process, every later leader would run it and
+   * end too. No shard has heard of a task that is not planned, so it can simply fail.
+   */
+  private void countStart(Task task) {
+    if (!(task.command() instanceof Task.RunDdl
+        || task.command() instanceof Task.Rebase
+        || task.command() instanceof Task.RevertMerge)) {
+      return;
+    }
+    String counter = "starts of " + task.id();
+    term.update(draft -> {
+      if (!draft.state().tasks().containsKey(task.id())
+          || draft.state().findSwitch(task).isPresent()) {
+        return;
+      }
+      int starts = draft.state().attempts().getOrDefault(counter, 1);
+      if (starts < MOST_STARTS) {
+        draft.add(new Edit.PutAttempt(counter, starts + 1));
+      } else {
+        draft.fail(
+            task,
+            new Failure(
+                Problem.Kind.FAILED,
+                SqlState.INSUFFICIENT_RESOURCES,
+                "%d leaders of the catalog have stopped before they could plan this, so it was given up and has changed nothing"
+                    .formatted(starts)));
+      }
+    });
   }
 
   private void runOnce(Task task) {

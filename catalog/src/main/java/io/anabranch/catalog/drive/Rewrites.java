@@ -124,6 +124,7 @@ public final class Rewrites {
       case Expr.ExactCast cast -> bare(cast.operand());
       case Expr.Pinned pinned -> bare(pinned.operand());
       case Expr.Seeded seeded -> bare(seeded.operand());
+      case Expr.Bounded bounded -> bare(bounded.operand());
       case Expr.OnError onError -> bare(onError.attempt());
       default -> expr;
     };

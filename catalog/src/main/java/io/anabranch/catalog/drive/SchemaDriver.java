@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.api.MigrationTables;
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -82,6 +83,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         SchemaChange edits = now.edits().then(result.change());
         refuseNewCounters(edits);
         SchemaLimit.requireSmallFills(edits);
+        SchemaLimit.requireBoundedConversions(now.edits(), edits);
         leader.branchRoom().require(term.state(), result.change());
         plan(
             SwitchPlan.edit(
@@ -252,6 +254,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private record Edited(long fromVersion, SchemaChange change, List<SqlNotice> notices) {}
 
   private Edited edit(Task.RunDdl ddl) {
+    Failpoints.reach("catalog.ddl.binding");
     List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
     long seed = leader.scheduler().random().nextLong();
     Schema schema = term.state().schema(database);

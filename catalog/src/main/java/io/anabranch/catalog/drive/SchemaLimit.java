@@ -4,9 +4,11 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.ConstantBudget;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
@@ -14,6 +16,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Refuses a schema that some node could not hold. Each shard has its own copies of all of it, and a
@@ -27,6 +30,8 @@ public record SchemaLimit(long heapBytes) {
 
   private static final long HEAP_PER_COLUMN = 400;
   private static final long HEAP_PER_ENCODED_BYTE = 6;
+
+  private static final int MOST_UNBOUNDED_VALUES = 256;
 
   /** Throws {@link Stopped} if the change makes the schema too large. It may always shrink. */
   void require(Schema before, SchemaChange change) {
@@ -54,6 +59,25 @@ public record SchemaLimit(long heapBytes) {
             }
           }
         });
+  }
+
+  /** Edits that are each too simple to need a bound can double a conversion again and again. */
+  static void requireBoundedConversions(SchemaChange before, SchemaChange after) {
+    int values = mostUnboundedValues(after);
+    if (values > MOST_UNBOUNDED_VALUES && values > mostUnboundedValues(before)) {
+      throw RowMapping.tooLarge();
+    }
+  }
+
+  private static int mostUnboundedValues(SchemaChange edits) {
+    return edits.tables().stream()
+        .flatMap(table ->
+            table instanceof TableChange.Altered altered
+                ? altered.rows().values().stream()
+                : Stream.<Expr>empty())
+        .mapToInt(CostlyExpressions::unboundedValues)
+        .max()
+        .orElse(0);
   }
 
   private static void charge(Expr fill) {

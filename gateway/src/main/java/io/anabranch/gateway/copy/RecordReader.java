@@ -16,12 +16,17 @@ import java.util.stream.IntStream;
 abstract sealed class RecordReader permits LineReader, BinaryReader {
   private static final int NULL = -1;
 
+  /** A field becomes a text, perhaps of two bytes a character, and then a part of a row. */
+  private static final int COPIES_TO_PARSE = 4;
+
   private final Supplier<Optional<ByteBuffer>> chunks;
   private final MemoryBudget.Account memory;
   private boolean exhausted;
   private int[] starts = new int[16];
   private int[] ends = new int[16];
   private int fieldCount;
+  private long recordBytes;
+  private long longestRecord = 64 << 10;
 
   byte[] buffer = new byte[128 * 1024];
 
@@ -82,6 +87,16 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
 
   final void clearFields() {
     fieldCount = 0;
+    recordBytes = 0;
+  }
+
+  /** The room stays reserved, since the row goes on to its shard while the next is read. */
+  private void makeRoomToParse(int fieldBytes) {
+    recordBytes += fieldBytes;
+    if (recordBytes > longestRecord) {
+      memory.reserve(COPIES_TO_PARSE * (recordBytes - longestRecord), "a row of COPY data");
+      longestRecord = recordBytes;
+    }
   }
 
   final void addNull() {
@@ -95,6 +110,9 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
     if (fieldCount == starts.length) {
       starts = Arrays.copyOf(starts, 2 * fieldCount);
       ends = Arrays.copyOf(ends, 2 * fieldCount);
+    }
+    if (start != NULL) {
+      makeRoomToParse(end - start);
     }
     starts[fieldCount] = start;
     ends[fieldCount++] = end;

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a planned statement: the values of its {@link Slots}, and what it must free. */
 public final class Execution implements AutoCloseable {
+  private static final int COPIES_OF_A_ROW = 3;
+
   private final Session session;
   private final Slots slots;
   private final @Nullable Object[] values;
@@ -33,6 +35,7 @@ public final class Execution implements AutoCloseable {
   private final Frame frame;
   private @Nullable Map<Object, Object> remembered;
   private @Nullable Set<Runnable> cleanups;
+  private long longestRow = 64 << 10;
   private @Nullable ReadSet reads;
   private @Nullable ReadPoint readPoint;
 
@@ -45,7 +48,23 @@ public final class Execution implements AutoCloseable {
     this.memory = session.services().memory().open();
     this.frame =
         new Frame(Formula.NO_ROW, new SlotValues(), environment)
-            .counting(Steps.checkedBy(session.cancellation()::yieldAndCheck));
+            .counting(Steps.checkedBy(session.cancellation()::yieldAndCheck, this::makeRoom));
+  }
+
+  /** Keeps room for the longest row that the statement has computed, and for sending it on. */
+  void makeRoomForRow(long bytes) {
+    if (bytes > longestRow) {
+      memory.reserve(COPIES_OF_A_ROW * (bytes - longestRow), "a computed row");
+      longestRow = bytes;
+    }
+  }
+
+  private void makeRoom(long bytes) {
+    if (bytes > 0) {
+      memory.reserve(bytes, "an expression's values");
+    } else {
+      memory.release(-bytes);
+    }
   }
 
   public Session session() {

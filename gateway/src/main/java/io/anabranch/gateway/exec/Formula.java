@@ -1,5 +1,6 @@
 package io.anabranch.gateway.exec;
 
+import io.anabranch.base.Heap;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
@@ -19,6 +20,9 @@ public final class Formula {
   private final Expr expr;
   private final Evaluator evaluator;
 
+  /** Other values are counted where they come from: a statement, a message or a shard. */
+  private final boolean makesValue;
+
   public Formula(Expr expr) {
     if (!Exprs.columns(expr).isEmpty()) {
       throw SqlException.unsupported(
@@ -26,6 +30,7 @@ public final class Formula {
     }
     this.expr = expr;
     this.evaluator = Evaluator.compile(expr, NO_ROW);
+    this.makesValue = callsFunction(expr);
   }
 
   public static List<Formula> all(List<? extends Expr> exprs) {
@@ -35,16 +40,27 @@ public final class Formula {
   public static List<Object> evaluate(List<Formula> formulas, Execution execution) {
     Object[] values = new Object[formulas.size()];
     long bytes = 0;
+    long made = 0;
     for (int i = 0; i < values.length; i++) {
       values[i] = formulas.get(i).evaluate(execution);
-      bytes += RowSizes.content(values[i]);
+      long length = RowSizes.content(values[i]);
+      bytes += length;
       if (bytes > Limits.MESSAGE_BYTES) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a computed row is over the limit of " + Limits.MESSAGE_BYTES + " bytes");
       }
+      if (formulas.get(i).makesValue) {
+        made += Heap.ofArray(length);
+        execution.makeRoomForRow(made);
+      }
     }
     return Arrays.asList(values);
+  }
+
+  private static boolean callsFunction(Expr expr) {
+    return !(expr instanceof Expr.Constant || expr instanceof Expr.Parameter)
+        && Exprs.walk(expr).anyMatch(Expr.Call.class::isInstance);
   }
 
   public Type type() {

@@ -131,7 +131,7 @@ public final class Slots {
     return computations.stream().allMatch(Objects::isNull);
   }
 
-  int size() {
+  public int size() {
     return computations.size();
   }
 

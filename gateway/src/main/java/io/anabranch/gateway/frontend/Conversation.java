@@ -87,7 +87,7 @@ final class Conversation implements AutoCloseable {
     }
     session
         .cancellation()
-        .start(type == 'E' ? session.settings().statementTimeout() : Duration.ZERO);
+        .start(type == 'E' || type == 'P' ? session.settings().statementTimeout() : Duration.ZERO);
     try {
       dispatch(message);
     } catch (FatalException | UncheckedIOException e) {

@@ -10,6 +10,7 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
@@ -34,8 +35,8 @@ final class SharedStatement {
 
   private final Parsed parsed;
   private final List<@Nullable Type> declaredTypes;
-  private volatile @Nullable Planned planned;
-  private volatile @Nullable Sized sized;
+  private final KeptPlan<Planned> planned = new KeptPlan<>();
+  private final KeptPlan<Sized> sized = new KeptPlan<>();
   private volatile @Nullable SharedStatement retyped;
 
   /** A null type, or one that is left out, is inferred. */
@@ -111,9 +112,9 @@ final class SharedStatement {
     }
   }
 
-  /** Returns the newest plan that has been made, without looking at the schema. */
+  /** Returns the newest plan that is still kept, without looking at the schema. */
   @Nullable Planned lastPlan() {
-    return planned;
+    return planned.get();
   }
 
   Planned planOn(Schema schema, Session session) {
@@ -121,10 +122,10 @@ final class SharedStatement {
     if (session.work().hasDdl()) {
       return make(schema, Map.of(), session);
     }
-    Planned known = planned;
+    Planned known = planned.get();
     if (known == null || known.schemaVersion() < schema.version()) {
       known = make(schema, Map.of(), session);
-      planned = known;
+      planned.set(known, known.heapBytes());
     }
     return serves(known, schema, session) ? known : make(schema, Map.of(), session);
   }
@@ -136,7 +137,7 @@ final class SharedStatement {
   Planned planFor(Map<Integer, Integer> lengths, Session session) {
     Schema schema = session.schema();
     boolean shared = !session.work().hasDdl();
-    Sized known = shared ? sized : null;
+    Sized known = shared ? sized.get() : null;
     Map<Integer, Integer> capacities = new HashMap<>(known == null ? Map.of() : known.capacities());
     lengths.forEach((parameter, length) ->
         capacities.merge(
@@ -150,7 +151,7 @@ final class SharedStatement {
     }
     Planned plan = make(schema, capacities, session);
     if (shared && capacities.values().stream().allMatch(capacity -> capacity <= LONGEST_KEPT)) {
-      sized = new Sized(capacities, plan);
+      sized.set(new Sized(capacities, plan), plan.heapBytes());
     }
     return plan;
   }
@@ -172,12 +173,15 @@ final class SharedStatement {
     // A plan that sessions share must not keep this one alive.
     Function<RelationName, Optional<Table>> newTables =
         session.work().hasDdl() ? session.work()::newTable : _ -> Optional.empty();
-    return Planner.plan(
-        toPlan,
-        declaredTypes,
-        arrayCapacities,
-        session.work().withOwnTypes(schema),
-        newTables,
-        session.services().cluster().shardCount());
+    return Binder.checkedBy(
+        session.cancellation()::check,
+        () ->
+            Planner.plan(
+                toPlan,
+                declaredTypes,
+                arrayCapacities,
+                session.work().withOwnTypes(schema),
+                newTables,
+                session.services().cluster().shardCount()));
   }
 }

@@ -1,5 +1,7 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
@@ -24,9 +26,12 @@ import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -173,7 +178,8 @@ final class InsertPlanner {
     List<List<Formula>> formulas = new ArrayList<>();
     for (List<Term> terms : rows) {
       checkWidth(terms.size());
-      List<Formula> row = new ArrayList<>(fallback);
+      // A copy of all columns for each row could be a thousand times the statement's size.
+      var row = ImmutableSortedMap.<Integer, Formula>naturalOrder();
       List<Integer> given =
           IntStream.range(0, terms.size())
               .filter(i -> !(terms.get(i) instanceof Term.Default))
@@ -183,16 +189,40 @@ final class InsertPlanner {
       List<Expr> values = binder.assignAll(given.stream().map(terms::get).toList(), columns);
       for (int i = 0; i < columns.size(); i++) {
         if (takesValue(columns.get(i))) {
-          row.set(table.position(columns.get(i).id()), new Formula(values.get(i)));
+          row.put(table.position(columns.get(i).id()), new Formula(values.get(i)));
         }
       }
 
-      formulas.add(row);
+      formulas.add(new SparseRow(row.buildOrThrow(), fallback));
     }
     return execution ->
         RowSource.of(
             com.google.common.collect.Lists.transform(
                 formulas, row -> Formula.evaluate(row, execution)));
+  }
+
+  /** The formulas of a row of VALUES, which shares those of the columns that it leaves out. */
+  private static final class SparseRow extends AbstractList<Formula> {
+    private final int[] positions;
+    private final Formula[] given;
+    private final List<Formula> defaults;
+
+    SparseRow(SortedMap<Integer, Formula> given, List<Formula> defaults) {
+      this.positions = Ints.toArray(given.keySet());
+      this.given = given.values().toArray(Formula[]::new);
+      this.defaults = defaults;
+    }
+
+    @Override
+    public Formula get(int position) {
+      int found = Arrays.binarySearch(positions, position);
+      return found < 0 ? defaults.get(position) : given[found];
+    }
+
+    @Override
+    public int size() {
+      return defaults.size();
+    }
   }
 
   private Relation selected(Query query) {

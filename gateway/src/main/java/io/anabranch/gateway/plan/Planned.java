@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns the result's columns, or null if the statement gives no rows
  * @param verb what to call it when a read-only transaction refuses it
  * @param namesEnums whether it looks up a type of the schema by name
+ * @param heapBytes about what it takes beyond what follows from the length of its statement
  */
 public record Planned(
     long schemaVersion,
@@ -27,7 +28,8 @@ public record Planned(
     Effect effect,
     String verb,
     boolean usesTables,
-    boolean namesEnums) {
+    boolean namesEnums,
+    long heapBytes) {
   public boolean writes() {
     return effect == Effect.WRITES || effect == Effect.WRITES_AT_ONCE;
   }

@@ -85,7 +85,8 @@ public final class Planner {
         planning.locks ? Planned.Effect.LOCKS : Planned.Effect.READS,
         "SELECT FOR UPDATE",
         planning.tableReads > 0,
-        planning.namesEnums);
+        planning.namesEnums,
+        planning.heapBytes(plan.columns()));
   }
 
   private static Planned writing(Planning planning, WritePlan plan) {
@@ -99,7 +100,8 @@ public final class Planner {
         plan.atOnce() && !planning.locks ? Planned.Effect.WRITES_AT_ONCE : Planned.Effect.WRITES,
         plan.verb(),
         true,
-        planning.namesEnums);
+        planning.namesEnums,
+        planning.heapBytes(plan.returning()));
   }
 
   static WritePlan write(Planning planning, Write write) {

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.ReadSet;
+import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Schema;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one statement share while it is planned. */
 final class Planning {
   private static final int MOST_COPIES = 10_000;
+  private static final long HEAP_PER_VALUE = 250;
 
   final Schema schema;
 
@@ -45,6 +47,7 @@ final class Planning {
   private final Set<QueryPlan> commonsRead = Sets.newIdentityHashSet();
   private final Set<Query> subqueries = Sets.newIdentityHashSet();
   private int copies;
+  private long tableColumns;
 
   /** The accesses that read without locks, and whether one of them may run again or late. */
   final List<Access> plainReads = new ArrayList<>();
@@ -117,6 +120,13 @@ final class Planning {
   }
 
   Table table(RelationName name) {
-    return Planner.table(schema, name);
+    Table table = Planner.table(schema, name);
+    tableColumns += table.columns().size();
+    return table;
+  }
+
+  /** Estimates the parts of the plan that its statement does not spell out. */
+  long heapBytes(List<ResultColumn> results) {
+    return HEAP_PER_VALUE * (slots.size() + results.size() + tableColumns);
   }
 }

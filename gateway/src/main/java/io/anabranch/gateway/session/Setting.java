@@ -66,6 +66,8 @@ public enum Setting {
       "transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
   TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Setting::onOrOff);
 
+  private static final int MOST_CHARACTERS = 16_000;
+
   private static final java.util.regex.Pattern TIME =
       java.util.regex.Pattern.compile(
           "\\s*(\\d{1,10}(?:\\.\\d{0,20})?|\\.\\d{1,20})\\s*(us|ms|s|min|h|d)?\\s*");
@@ -114,6 +116,11 @@ public enum Setting {
     if (rule == null) {
       throw new SqlException(
           SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + label + "\" cannot be changed");
+    }
+    if (value.length() > MOST_CHARACTERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "parameter \"" + label + "\" takes at most " + MOST_CHARACTERS + " characters");
     }
     String accepted = rule.accept(value);
     if (accepted == null) {

@@ -1,6 +1,7 @@
 package io.anabranch.model.change;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
@@ -29,6 +30,7 @@ import java.util.stream.Collectors;
  * @param values for each field of {@code to}, an expression over the fields of {@code from}
  */
 @EncodedOnce
+@Shared
 public record RowMapping(Layout from, Layout to, List<Expr> values) {
   public RowMapping {
     values = List.copyOf(values);
@@ -81,7 +83,7 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
     return value;
   }
 
-  private static SqlException tooLarge() {
+  public static SqlException tooLarge() {
     return new SqlException(
         SqlState.STATEMENT_TOO_COMPLEX,
         "the conversions of one column add up to too large an expression",

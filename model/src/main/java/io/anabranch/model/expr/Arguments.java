@@ -104,6 +104,12 @@ final class Arguments {
     frame.take(steps);
   }
 
+  /** Makes room for a result that may be far longer than the arguments, or throws. */
+  void willMake(long characters) {
+    TextFunctions.checkLength(characters);
+    frame.hold(Math.max(characters, 0));
+  }
+
   long now() {
     return frame.environment.now();
   }

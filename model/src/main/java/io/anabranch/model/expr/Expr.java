@@ -159,6 +159,18 @@ public sealed interface Expr {
     }
   }
 
+  /**
+   * An operand that fails on a row for which it takes too many {@link Steps} or holds too much. A
+   * stored expression from an earlier release has no such bound, since its results must stay.
+   */
+  @WireTag(0x3b9e17)
+  record Bounded(Expr operand) implements Expr {
+    @Override
+    public Type type() {
+      return operand.type();
+    }
+  }
+
   /** The ways to compare two values. */
   enum Comparison {
     @WireTag(0xbb668a)

@@ -119,6 +119,7 @@ public final class Exprs {
       case OnError onError ->
           new OnError(map.apply(onError.attempt()), map.apply(onError.fallback()));
       case Pinned pinned -> new Pinned(pinned.environment(), map.apply(pinned.operand()));
+      case Expr.Bounded bounded -> new Expr.Bounded(map.apply(bounded.operand()));
       case Seeded seeded ->
           new Seeded(seeded.seed(), mapAll(seeded.key(), map), map.apply(seeded.operand()));
     };

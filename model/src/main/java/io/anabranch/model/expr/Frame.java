@@ -23,6 +23,11 @@ public final class Frame {
   boolean wasNull;
   private @Nullable Steps steps;
 
+  /**
+   * Counts for the {@link Expr.Bounded} parts of a row's expressions, if nothing counts for all.
+   */
+  private @Nullable Steps ofBoundedParts;
+
   public Frame(Layout layout) {
     this(layout, List.of(), Environment.DEFAULT);
   }
@@ -52,10 +57,16 @@ public final class Frame {
   /** Moves to a stored row, whose bytes must stay unchanged while it is the current one. */
   public Frame row(byte[] row, int from, int length) {
     view.wrap(row, from, length);
-    if (steps != null) {
-      steps.beginRow();
-    }
+    beginRow();
     return this;
+  }
+
+  /** Starts the count afresh, for a caller that moves the {@link #view} itself. */
+  public void beginRow() {
+    Steps counter = steps != null ? steps : ofBoundedParts;
+    if (counter != null) {
+      counter.beginRow();
+    }
   }
 
   public RowView view() {
@@ -79,6 +90,66 @@ public final class Frame {
       steps.take(Steps.of(value));
     }
     return value;
+  }
+
+  /** Counts it too, and its room until {@link #releaseTo}. */
+  @Nullable Object held(@Nullable Object value) {
+    if (steps != null) {
+      long count = Steps.of(value);
+      steps.take(count);
+      hold(Steps.charactersOf(value, count));
+    }
+    return value;
+  }
+
+  /** Evaluates a node while an earlier value is kept. */
+  @Nullable Object keeping(@Nullable Object value, Node node) {
+    long earlier = heldSoFar();
+    try {
+      held(value);
+      return node.value(this);
+    } finally {
+      releaseTo(earlier);
+    }
+  }
+
+  void hold(long characters) {
+    if (steps != null) {
+      steps.hold(characters);
+    }
+  }
+
+  /** Takes room for a row that is being made of the results, or gives it back for 0. */
+  public void makeRoomForRow(long bytes) {
+    if (steps != null) {
+      steps.makeRoomForRow(bytes);
+    }
+  }
+
+  long heldSoFar() {
+    return steps == null ? 0 : steps.held();
+  }
+
+  void releaseTo(long earlier) {
+    if (steps != null) {
+      steps.releaseTo(earlier);
+    }
+  }
+
+  /** Evaluates a node with its work counted, whether or not other work is. */
+  @Nullable Object bounded(Node node) {
+    if (steps != null) {
+      return node.value(this);
+    }
+    if (ofBoundedParts == null) {
+      ofBoundedParts = Steps.boundedForEachRow();
+    }
+    steps = ofBoundedParts;
+    try {
+      return node.value(this);
+    } finally {
+      steps = null;
+    }
   }
 
   @Nullable Object parameter(int index) {

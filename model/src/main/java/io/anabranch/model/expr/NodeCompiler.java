@@ -67,7 +67,12 @@ final class NodeCompiler {
       case OnError onError -> onError(compile(onError.attempt()), compile(onError.fallback()));
       case Pinned pinned -> pinned(pinned.environment(), compile(pinned.operand()));
       case Seeded seeded -> seeded(seeded);
+      case Expr.Bounded bounded -> bounded(compile(bounded.operand()));
     };
+  }
+
+  private static Node bounded(Node operand) {
+    return frame -> frame.bounded(operand);
   }
 
   private Node[] compileAll(List<Expr> exprs) {
@@ -139,18 +144,37 @@ final class NodeCompiler {
       case Signature.OnLongs(LongBinaryOperator operator) ->
           arithmetic(call.type(), operator, arguments[0], arguments[1]);
       case Signature.OnValues(Signature.Body body, boolean strict) ->
-          frame -> {
-            @Nullable Object[] values = new Object[arguments.length];
-            boolean anyNull = false;
-            for (int i = 0; i < values.length; i++) {
-              values[i] = frame.counted(arguments[i].value(frame));
-              anyNull |= values[i] == null;
-            }
-            return (strict && anyNull)
-                ? null
-                : frame.counted(body.apply(new Arguments(call, values, frame)));
-          };
+          onValues(call, body, strict, arguments);
     };
+  }
+
+  private static Node onValues(Call call, Signature.Body body, boolean strict, Node[] arguments) {
+    boolean[] computed = new boolean[arguments.length];
+    for (int i = 0; i < computed.length; i++) {
+      computed[i] = isComputed(call.arguments().get(i));
+    }
+    return frame -> {
+      long earlier = frame.heldSoFar();
+      try {
+        @Nullable Object[] values = new Object[arguments.length];
+        boolean anyNull = false;
+        for (int i = 0; i < values.length; i++) {
+          Object value = arguments[i].value(frame);
+          values[i] = computed[i] ? frame.held(value) : frame.counted(value);
+          anyNull |= value == null;
+        }
+        return (strict && anyNull)
+            ? null
+            : frame.counted(body.apply(new Arguments(call, values, frame)));
+      } finally {
+        frame.releaseTo(earlier);
+      }
+    };
+  }
+
+  /** Constants and parameters are on the heap in any case, so keeping them takes no room. */
+  private static boolean isComputed(Expr expr) {
+    return !(expr instanceof Constant || expr instanceof Parameter);
   }
 
   /** A call that takes one member of a jsonb column is given only that member. */
@@ -196,9 +220,10 @@ final class NodeCompiler {
             : Boolean.valueOf(comparison.holds(Long.compare(first, second)));
       };
     }
+    boolean nested = isComputed(compare.left()) && isComputed(compare.right());
     return frame -> {
       Object first = frame.counted(left.value(frame));
-      Object second = frame.counted(right.value(frame));
+      Object second = frame.counted(nested ? frame.keeping(first, right) : right.value(frame));
       return (first == null || second == null)
           ? withNull(comparison, first == null && second == null)
           : Boolean.valueOf(comparison.holds(Values.compare(type, first, second)));
@@ -243,6 +268,8 @@ final class NodeCompiler {
     Type type = in.operand().type();
     Node operand = compile(in.operand());
     Node[] candidates = compileAll(in.candidates());
+    boolean nested =
+        isComputed(in.operand()) && in.candidates().stream().anyMatch(NodeCompiler::isComputed);
     return frame -> {
       Object value = frame.counted(operand.value(frame));
       if (value == null) {
@@ -250,7 +277,8 @@ final class NodeCompiler {
       }
       boolean anyNull = false;
       for (Node candidate : candidates) {
-        Object other = frame.counted(candidate.value(frame));
+        Object other =
+            frame.counted(nested ? frame.keeping(value, candidate) : candidate.value(frame));
         if (other == null) {
           anyNull = true;
         } else if (Values.compare(type, value, other) == 0) {

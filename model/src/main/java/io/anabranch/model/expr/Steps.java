@@ -1,44 +1,66 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Json;
 import java.math.BigDecimal;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the work of a statement's expressions, so that it can be bounded or stopped. A step is
- * about the work on one character. It is for one thread.
+ * Counts the work of expressions, and the values that they hold while they compute others, so that
+ * both can be bounded. A step is about the work on one character. It is for one thread.
  *
- * <p>Stored expressions are not counted: they must give the same result for ever (see {@link
- * Revisions}).
+ * <p>An index or an {@link Expr.Bounded} must fail on the same rows for ever (see {@link
+ * Revisions}), so what it counts, and its limits, must not change.
  */
 public final class Steps {
   private static final long MOST_FOR_A_ROW = 1_000_000_000;
   private static final long BETWEEN_CHECKS = 1_000_000;
 
-  private final long interval;
-  private final Runnable check;
-  private long taken;
+  /** It leaves room beside the longest value that there can be. */
+  private static final long MOST_HELD = 40 << 20;
 
-  private Steps(long interval, Runnable check) {
-    this.interval = interval;
+  /** Values take no room from others until they are this long together. */
+  private static final long UNRESERVED = 256 << 10;
+
+  private static final int HEAP_PER_CHARACTER = 2;
+
+  private final long most;
+  private final Runnable check;
+  private final LongConsumer room;
+  private long taken;
+  private long checkAt = BETWEEN_CHECKS;
+  private long held;
+  private long reserved;
+  private long rowRoom;
+
+  private Steps(long most, Runnable check, LongConsumer room) {
+    this.most = most;
     this.check = check;
+    this.room = room;
   }
 
   /** For a thread that others wait for, and that no request to cancel can reach within a row. */
   public static Steps boundedForEachRow() {
-    return new Steps(
-        MOST_FOR_A_ROW,
-        () -> {
-          throw tooMany();
-        });
+    return boundedForEachRow(() -> {}, _ -> {});
   }
 
-  /** Bounds no row, but every few milliseconds runs the check, which may throw. */
-  public static Steps checkedBy(Runnable check) {
-    return new Steps(BETWEEN_CHECKS, check);
+  /** Also runs a check and takes room, as {@link #checkedBy} does. */
+  public static Steps boundedForEachRow(Runnable check, LongConsumer room) {
+    return new Steps(MOST_FOR_A_ROW, check, room);
+  }
+
+  /**
+   * Bounds no row's steps, but every few milliseconds runs the check, which may throw.
+   *
+   * @param room takes the bytes of heap that long values need, or gives them back if negative. It
+   *     may refuse
+   */
+  public static Steps checkedBy(Runnable check, LongConsumer room) {
+    return new Steps(Long.MAX_VALUE, check, room);
   }
 
   /** Returns whether the present row has taken a millisecond or more, as a rule. */
@@ -48,6 +70,7 @@ public final class Steps {
 
   void beginRow() {
     taken = 0;
+    checkAt = BETWEEN_CHECKS;
   }
 
   void take(long steps) {
@@ -56,16 +79,56 @@ public final class Steps {
       throw tooMany();
     }
     taken += steps;
-    if (taken > interval) {
-      taken = 0;
+    if (taken > most) {
+      throw tooMany();
+    }
+    if (taken > checkAt) {
+      checkAt = taken + BETWEEN_CHECKS;
       check.run();
+    }
+  }
+
+  long held() {
+    return held;
+  }
+
+  /** Counts characters that stay on the heap, where a long value takes whole pages. */
+  void hold(long characters) {
+    held += characters < UNRESERVED ? characters : Math.ceilDiv(characters, 1 << 20) << 20;
+    if (held <= Math.max(UNRESERVED, reserved)) {
+      return;
+    }
+    if (held > MOST_HELD) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "an expression holds more than %d MB of values at once".formatted(MOST_HELD >> 20));
+    }
+    LargeWork.expect(held);
+    room.accept(HEAP_PER_CHARACTER * (held - reserved));
+    reserved = held;
+  }
+
+  /** Lets go of all that was held since {@link #held} gave this count. */
+  void releaseTo(long earlier) {
+    held = earlier;
+    if (reserved > held) {
+      room.accept(HEAP_PER_CHARACTER * (held - reserved));
+      reserved = held;
+    }
+  }
+
+  /** Takes room for so many bytes of a row that is being made, in place of the last such. */
+  void makeRoomForRow(long bytes) {
+    long wanted = bytes > UNRESERVED ? bytes : 0;
+    if (wanted != rowRoom) {
+      room.accept(wanted - rowRoom);
+      rowRoom = wanted;
     }
   }
 
   private static SqlException tooMany() {
     return new SqlException(
-        SqlState.PROGRAM_LIMIT_EXCEEDED,
-        "the statement's expressions take too many steps on one row");
+        SqlState.PROGRAM_LIMIT_EXCEEDED, "the expressions take too many steps on one row");
   }
 
   /** Returns what it costs to read or make a value. */
@@ -76,6 +139,15 @@ public final class Steps {
       case BigDecimal number -> ofDigits((long) number.precision() + Math.abs(number.scale()));
       case Json json -> json.heapBytes() / 4;
       case null, default -> 1;
+    };
+  }
+
+  /** Returns about how many characters would take the heap of a value of so many steps. */
+  static long charactersOf(@Nullable Object value, long steps) {
+    return switch (value) {
+      case BigDecimal number -> number.precision() / 4;
+      case Json _ -> 2 * steps;
+      case null, default -> steps;
     };
   }
 

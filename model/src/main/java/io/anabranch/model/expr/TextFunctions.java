@@ -116,7 +116,7 @@ final class TextFunctions {
     library
         .define("repeat", TEXT, TEXT, INTEGER)
         .as(a -> {
-          checkLength(a.text(0).length() * a.integer(1));
+          a.willMake(a.text(0).length() * a.integer(1));
           return a.text(0).repeat((int) Math.max(a.integer(1), 0));
         });
     library
@@ -224,7 +224,7 @@ final class TextFunctions {
   }
 
   private static String pad(Arguments a, String fill, boolean left) {
-    checkLength(a.integer(1));
+    a.willMake(a.integer(1));
     String kept = slice(a.text(0), 0, a.integer(1));
     int missing = (int) Math.max(a.integer(1) - Texts.length(kept), 0);
     String padding =

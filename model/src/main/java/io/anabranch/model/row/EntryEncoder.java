@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import java.util.Arrays;
@@ -58,6 +59,9 @@ public final class EntryEncoder {
             .min(Integer::compare)
             .orElse(Integer.MAX_VALUE);
     frame = new Frame(layout);
+    if (isBounded(parts)) {
+      frame.counting(Steps.boundedForEachRow());
+    }
     this.predicate = predicate == null ? null : Evaluator.compile(predicate, layout);
     values =
         parts.stream()
@@ -70,6 +74,11 @@ public final class EntryEncoder {
             .mapToInt(column -> RowCodec.fieldOf(layout, column) + 1)
             .max()
             .orElse(0);
+  }
+
+  /** An index with a limit on its entries was made since expressions have had a bound. */
+  public static boolean isBounded(List<Index.Part> parts) {
+    return parts.stream().anyMatch(part -> part.mostEntryBytes() != null);
   }
 
   /**
@@ -94,6 +103,7 @@ public final class EntryEncoder {
     out.clear();
     RowView view = frame.view();
     view.wrapFirst(fieldsRead, row, from, length);
+    frame.beginRow();
     if (predicate != null && !predicate.test(frame)) {
       return false;
     }

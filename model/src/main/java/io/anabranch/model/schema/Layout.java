@@ -1,11 +1,13 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.base.Shared;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import java.util.Optional;
 
 /** What decides a stored row's bytes: its fields in order, and which of them form the key. */
+@Shared
 public record Layout(List<Field> fields, List<ColumnId> key) {
   /** One stored column. */
   public record Field(ColumnId id, Type type) {

@@ -1,6 +1,7 @@
 package io.anabranch.model.schema;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     otherwise null
  */
 @EncodedOnce
+@Shared
 public record Table(
     TableId id,
     String name,

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
@@ -16,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -105,6 +110,51 @@ class CostlyExpressionsTest {
   }
 
   @Test
+  void valuesThatAreKeptWhileOthersAreComputedHaveALimitAndTakeRoom() {
+    Expr megabyte = call("repeat", "a", 1_000_000);
+    var room = new AtomicLong();
+    var most = new AtomicLong();
+    Steps steps =
+        Steps.checkedBy(() -> {}, bytes -> most.accumulateAndGet(room.addAndGet(bytes), Math::max));
+    assertThat(value(call("length", greatest(39, megabyte)), steps)).isEqualTo(1_000_000L);
+    assertThat(most.get()).isGreaterThan(39_000_000);
+
+    Expr nested = megabyte;
+    for (int depth = 0; depth < 50; depth++) {
+      nested =
+          new Expr.Cast(Type.TEXT, Typing.compare(Expr.Comparison.EQUAL, megabyte, nested), true);
+    }
+    for (Expr tooMany : List.of(greatest(41, megabyte), nested)) {
+      assertThatThrownBy(() -> value(tooMany, steps)).hasMessageContaining("40 MB");
+    }
+    assertThat(room.get()).isZero();
+  }
+
+  @Test
+  void aCostlyStoredExpressionGetsABoundAndOneFromAnEarlierReleaseKeepsItsResult() {
+    Expr simple = call("lower", call("repeat", "a", 2));
+    assertThat(CostlyExpressions.bound(simple)).isEqualTo(simple);
+
+    Expr wide = call("length", greatest(41, call("repeat", "a", 1_000_000)));
+    Expr slow = greatest(100, call("length", call("repeat", "a", 16_000_000)));
+    for (Expr costly : List.of(wide, slow)) {
+      assertThat(value(costly)).isNotNull();
+      assertThatThrownBy(() -> value(CostlyExpressions.bound(costly)))
+          .isInstanceOf(SqlException.class);
+      var old = new EntryEncoder(NO_ROW, List.of(new Index.Part(costly, false, false)), null);
+      var fresh =
+          new EntryEncoder(NO_ROW, List.of(new Index.Part(costly, false, false, 1000)), null);
+      Bytes row = new RowCodec(NO_ROW).encode(List.of());
+      assertThat(old.encode(Bytes.EMPTY, row)).isNotNull();
+      assertThatThrownBy(() -> fresh.encode(Bytes.EMPTY, row)).isInstanceOf(SqlException.class);
+    }
+  }
+
+  private static Expr greatest(int times, Expr operand) {
+    return Typing.function("greatest", Collections.nCopies(times, operand));
+  }
+
+  @Test
   void aCheckStopsOneLongCallOnShortArguments() {
     String text = "a".repeat(20_000);
     for (Expr slow :
@@ -114,9 +164,11 @@ class CostlyExpressionsTest {
             call("~*", text, "b(a?){200}a{200}"),
             call("@>", objects(", \"b\": 0"), objects("")))) {
       Steps cancelled =
-          Steps.checkedBy(() -> {
-            throw new CancellationException();
-          });
+          Steps.checkedBy(
+              () -> {
+                throw new CancellationException();
+              },
+              _ -> {});
       assertThatThrownBy(() -> value(slow, cancelled), "%s", ((Expr.Call) slow).function())
           .isInstanceOf(CancellationException.class);
     }

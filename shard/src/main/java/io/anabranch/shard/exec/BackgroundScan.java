@@ -54,6 +54,7 @@ final class BackgroundScan {
   void close() {
     if (!closed) {
       closed = true;
+      scan.cancel();
       queue.closed(database);
       if (!running) {
         free();

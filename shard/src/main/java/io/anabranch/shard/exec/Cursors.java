@@ -22,21 +22,46 @@ import java.util.function.Supplier;
 public final class Cursors {
   private record CursorId(TransactionId transaction, int step) {}
 
+  /** After so long a reader gets an empty page, or it would take a busy shard for a silent one. */
+  private static final int READER_TICKS = 10;
+
   /** It keeps its latest page, in case the answer is lost. */
   private final class Cursor {
     final BackgroundScan scan;
     final boolean misfits;
     CompletableFuture<Reply> page;
+
+    /** The slice that is being read, or that was not ready for the latest page. */
+    CompletableFuture<Reply> slice;
+
+    boolean sliceIsLate;
     int pageNumber;
     int idleTicks;
+    int waitedTicks;
 
     Cursor(BackgroundScan scan, boolean misfits) {
       this.scan = scan;
       this.misfits = misfits;
-      this.page = readPage();
+      this.slice = readSlice();
+      this.page = slice.copy();
     }
 
-    CompletableFuture<Reply> readPage() {
+    void turnPage() {
+      slice = sliceIsLate ? slice : readSlice();
+      sliceIsLate = false;
+      waitedTicks = 0;
+      pageNumber++;
+      page = slice.copy();
+    }
+
+    void answerIfSlow() {
+      if (!page.isDone() && ++waitedTicks > READER_TICKS) {
+        sliceIsLate = true;
+        page.complete(new Reply.Page(List.of(), 0, List.of(), shard.transport().self(), misfits));
+      }
+    }
+
+    private CompletableFuture<Reply> readSlice() {
       return scan.next()
           .handle((slice, failure) ->
               failure != null
@@ -79,8 +104,7 @@ public final class Cursors {
   public CompletableFuture<Reply> fetch(Fetch fetch) {
     Cursor cursor = cursors.get(new CursorId(fetch.transaction(), fetch.step()));
     if (cursor != null && fetch.page() == cursor.pageNumber + 1 && cursor.page.isDone()) {
-      cursor.pageNumber++;
-      cursor.page = cursor.readPage();
+      cursor.turnPage();
     }
     if (cursor == null || fetch.page() != cursor.pageNumber) {
       return CompletableFuture.completedFuture(
@@ -101,7 +125,7 @@ public final class Cursors {
   public Done keepAlive(StatementRequests.KeepCursors request) {
     var wanted = new HashSet<>(request.transactions());
     cursors.forEach((id, cursor) -> {
-      if (cursor.scan.hasMore() && wanted.contains(id.transaction())) {
+      if ((cursor.scan.hasMore() || cursor.sliceIsLate) && wanted.contains(id.transaction())) {
         cursor.idleTicks = 0;
       }
     });
@@ -125,6 +149,7 @@ public final class Cursors {
   }
 
   private void tick() {
+    List.copyOf(cursors.values()).forEach(Cursor::answerIfSlow);
     cursors
         .values()
         .removeIf(cursor -> {

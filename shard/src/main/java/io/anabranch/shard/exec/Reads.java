@@ -8,6 +8,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.role.Database;
@@ -116,8 +117,8 @@ public final class Reads {
       return null;
     }
     try (Scan scan = scanOf(view, store, statement, compiled, transaction)) {
-      Scan.Slice slice = scan.next(term::nanos);
-      return slice.more() ? null : slice;
+      Scan.Slice slice = MemoryAccount.LARGE_ROWS.runIfSmall(() -> scan.next(term::nanos));
+      return slice == null || slice.more() ? null : slice;
     }
   }
 

@@ -1,9 +1,11 @@
 package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Heap;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -42,12 +44,14 @@ final class RowWork {
   private final TableAccess table;
   private final TableRules rules;
   private final LocalShard shard;
+  private final Steps steps;
   private final Frame frame;
   private final boolean returns;
   private final boolean mayGoAhead;
   private final List<Tuple> results = new ArrayList<>(0);
   private final List<Bytes> moved = new ArrayList<>(0);
   private long resultBytes;
+  private long resultHeap;
   private long count;
 
   RowWork(
@@ -62,7 +66,8 @@ final class RowWork {
     this.table = table;
     this.rules = table.rules();
     this.shard = shard;
-    this.frame = plan.frame(arguments);
+    this.steps = Steps.boundedForEachRow(() -> {}, transaction.memory()::add);
+    this.frame = plan.frame(arguments, steps);
     this.returns = plan.returnsRows();
     this.mayGoAhead =
         plan.operation() instanceof Operation.Update
@@ -237,7 +242,7 @@ final class RowWork {
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
     Bytes existing = Objects.requireNonNull(table.current(inTheWay));
-    Frame both = plan.frame(arguments, row).row(existing);
+    Frame both = plan.frame(arguments, row, steps).row(existing);
     if (!plan.matches(both)) {
       return false;
     }
@@ -276,7 +281,8 @@ final class RowWork {
   }
 
   private void weigh(int bytes) {
-    transaction.memory().add(bytes);
+    transaction.memory().add(Heap.ofArray(bytes));
+    resultHeap += Heap.ofArray(bytes);
     resultBytes += bytes;
     if (transaction.autocommit() && resultBytes > MAX_LOGGED_RESULT_BYTES) {
       throw StatementRequests.needsTransaction();
@@ -292,7 +298,8 @@ final class RowWork {
 
   /** Gives back the memory of the results, which the reply now owns. */
   void close() {
-    transaction.memory().add(-resultBytes);
+    transaction.memory().add(-resultHeap);
+    resultHeap = 0;
     resultBytes = 0;
   }
 }

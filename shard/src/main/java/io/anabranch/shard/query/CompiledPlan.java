@@ -1,6 +1,7 @@
 package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
@@ -160,17 +161,15 @@ public final class CompiledPlan {
     return Objects.requireNonNull(source);
   }
 
-  public Frame frame(Arguments arguments) {
-    return new Frame(layout, parameters(arguments), arguments.environment())
-        .counting(Steps.boundedForEachRow());
+  public Frame frame(Arguments arguments, Steps steps) {
+    return new Frame(layout, parameters(arguments), arguments.environment()).counting(steps);
   }
 
   /** Returns a frame for ON CONFLICT, in which the proposed row follows the parameters. */
-  public Frame frame(Arguments arguments, Bytes proposedRow) {
+  public Frame frame(Arguments arguments, Bytes proposedRow, Steps steps) {
     var parameters = new ArrayList<>(parameters(arguments));
     parameters.addAll(codec.decode(proposedRow));
-    return new Frame(layout, parameters, arguments.environment())
-        .counting(Steps.boundedForEachRow());
+    return new Frame(layout, parameters, arguments.environment()).counting(steps);
   }
 
   /** Returns whether the frame's row passes the filter, or the condition of ON CONFLICT. */
@@ -179,6 +178,14 @@ public final class CompiledPlan {
   }
 
   public Tuple output(Frame frame) {
+    try {
+      return computeOutput(frame);
+    } finally {
+      frame.makeRoomForRow(0);
+    }
+  }
+
+  private Tuple computeOutput(Frame frame) {
     Buffer out = new Buffer();
     RowFormat.begin(out);
     for (int i = 0; i < outputFields.length; i++) {
@@ -188,6 +195,8 @@ public final class CompiledPlan {
         RowFormat.put(resultTypes.get(i), output.get(i).evaluate(frame), out);
       }
       RowLimits.require(out.length(), mostComputed(frame));
+      // The buffer is copied as it grows, and at its end.
+      frame.makeRoomForRow(2L * out.length());
     }
     return new Tuple(out.toBytes());
   }
@@ -197,15 +206,22 @@ public final class CompiledPlan {
     return setters.applyTo(frame.row(row));
   }
 
-  /** Returns the values by which the frame's row is sorted or grouped. */
+  /**
+   * Returns the values by which the frame's row is sorted or grouped, and takes room to encode
+   * them.
+   */
   List<@Nullable Object> keys(Frame frame) {
     var values = new ArrayList<@Nullable Object>(keys.size());
     long bytes = 0;
+    long heap = 0;
     for (Evaluator key : keys) {
       Object value = key.evaluate(frame);
-      bytes += Values.weight(value);
+      long weight = Values.weight(value);
+      bytes += weight;
+      heap += Heap.ofArray(weight);
       LargeWork.expect(bytes);
       RowLimits.require(bytes, mostComputed(frame));
+      frame.makeRoomForRow(heap + 2 * bytes);
       values.add(value);
     }
     return values;
@@ -232,7 +248,7 @@ public final class CompiledPlan {
   }
 
   /** A row that is already stored can be read, however large it is. */
-  private static int mostComputed(Frame frame) {
+  static int mostComputed(Frame frame) {
     return Math.max(RowLimits.COMPUTED_BYTES, frame.view().length());
   }
 }

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowFormat;
 import io.anabranch.model.row.RowLimits;
@@ -45,7 +46,7 @@ final class HiddenFields {
 
   /** A row that was updated, or that moved here from another shard, has them already. */
   Bytes addTo(Bytes row) {
-    Frame frame = new Frame(visible);
+    Frame frame = new Frame(visible).counting(Steps.boundedForEachRow());
     if (frame.view().wrapFirst(visibleCount, row.array(), 0, row.length()) < row.length()) {
       return row;
     }

@@ -68,6 +68,15 @@ public final class MemoryAccount implements AutoCloseable {
     used += bytes;
   }
 
+  /** Gives back what was set aside for a passing need. */
+  void trim() {
+    long spare = reserved - used - SMALL_BYTES;
+    if (spare > 0) {
+      RESERVED.addAndGet(-spare);
+      reserved -= spare;
+    }
+  }
+
   public long used() {
     return used;
   }

@@ -1,8 +1,12 @@
 package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
@@ -23,6 +27,7 @@ public final class Scan implements AutoCloseable {
   private static final int FEW_CANDIDATES_BYTES = 4 << 10;
 
   private static final int SLICE_BYTES = 4 << 20;
+  private static final int LARGE_PAGE_BYTES = 2 << 20;
   private static final int ROW_COST_BYTES = 64;
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
   private static final int ROWS_PER_CLOCK_READ = 8;
@@ -43,6 +48,7 @@ public final class Scan implements AutoCloseable {
   private final boolean filters;
   private boolean ended;
   private long heldPageBytes;
+  private volatile boolean cancelled;
 
   /**
    * Starts a scan. That of a query gives its results. That of an operation that locks gives the
@@ -50,7 +56,7 @@ public final class Scan implements AutoCloseable {
    */
   public Scan(CompiledPlan plan, Arguments arguments, TableReader table, OwnRows own) {
     this.plan = plan;
-    this.frame = plan.frame(arguments);
+    this.frame = plan.frame(arguments, Steps.boundedForEachRow(this::requireWanted, memory::add));
     this.rows = new VisibleRows(table, plan, arguments, own);
     this.sink = sink(plan, arguments, memory);
     this.filters = !(arguments.begun() instanceof Begun.ByQuery);
@@ -62,7 +68,19 @@ public final class Scan implements AutoCloseable {
     return MemoryAccount.LARGE_ROWS.run(() -> slice(nanos));
   }
 
+  /** Makes the running slice, or the next, fail soon. Any thread may call it. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  private void requireWanted() {
+    if (cancelled) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the scan was closed");
+    }
+  }
+
   private Slice slice(LongSupplier nanos) {
+    requireWanted();
     long start = nanos.getAsLong();
     long scanned = 0;
     for (int count = 1; !ended && scanned < SLICE_BYTES && !sink.full(); count++) {
@@ -78,22 +96,25 @@ public final class Scan implements AutoCloseable {
         LargeWork.expect(row.length());
         frame.row(row);
         ended = (!filters || plan.matches(frame)) && !sink.add(frame, row);
+        frame.makeRoomForRow(0);
       }
     }
     frame.view().release();
     List<Tuple> results = sink.take(ended);
-    boolean more = !ended || !sink.isEmpty();
+    long bytes = results.stream().mapToLong(tuple -> Heap.ofArray(tuple.weight())).sum();
+    // A large last page is counted too, until its reader asks for the next and finds the end.
+    boolean more = !ended || !sink.isEmpty() || bytes > LARGE_PAGE_BYTES;
     if (more) {
-      holdInstead(results);
+      holdInstead(bytes);
     }
     return new Slice(results, more);
   }
 
   /** An open scan's latest page stays in memory until the next is asked for. */
-  private void holdInstead(List<Tuple> page) {
-    long bytes = page.stream().mapToLong(Tuple::weight).sum();
+  private void holdInstead(long bytes) {
     memory.add(bytes - heldPageBytes);
     heldPageBytes = bytes;
+    memory.trim();
   }
 
   @Override
@@ -104,7 +125,7 @@ public final class Scan implements AutoCloseable {
 
   private static Sink sink(CompiledPlan plan, Arguments arguments, MemoryAccount memory) {
     if (plan.operation() instanceof Operation.Summarize summary) {
-      return new GroupingSink(plan, summary, arguments.pageBytes());
+      return new GroupingSink(plan, summary, arguments.pageBytes(), memory);
     }
     boolean locks = plan.operation().locks();
     boolean limited = arguments.limit() != Arguments.NO_LIMIT;

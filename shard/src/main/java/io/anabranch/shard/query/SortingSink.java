@@ -1,6 +1,7 @@
 package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Heap;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
@@ -23,6 +24,10 @@ final class SortingSink implements Sink {
     long weight() {
       return 80L + key.length() + result.weight();
     }
+
+    long heapBytes() {
+      return 80L + Heap.ofArray(key.length()) + Heap.ofArray(result.weight());
+    }
   }
 
   private final CompiledPlan plan;
@@ -34,6 +39,7 @@ final class SortingSink implements Sink {
   private final PriorityQueue<Ranked> lastFirst =
       new PriorityQueue<>(Comparator.comparing(Ranked::key).reversed());
   private final Deque<Tuple> sorted = new ArrayDeque<>();
+  private long bytes;
 
   SortingSink(
       CompiledPlan plan,
@@ -57,11 +63,14 @@ final class SortingSink implements Sink {
       if (key.compareTo(lastFirst.element().key()) >= 0) {
         return true;
       }
-      memory.add(-lastFirst.remove().weight());
+      Ranked last = lastFirst.remove();
+      memory.add(-last.heapBytes());
+      bytes -= last.weight();
     }
     var ranked = new Ranked(key, result.apply(frame, row));
-    memory.add(ranked.weight());
-    if (memory.used() > MAX_BYTES) {
+    memory.add(ranked.heapBytes());
+    bytes += ranked.weight();
+    if (bytes > MAX_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the sort needs more than " + (MAX_BYTES >> 20) + " MB on one shard",
@@ -83,7 +92,7 @@ final class SortingSink implements Sink {
       sorted.push(lastFirst.remove().result());
     }
     var page = new ArrayList<Tuple>();
-    for (long bytes = 0; bytes < pageBytes && !sorted.isEmpty(); bytes += page.getLast().weight()) {
+    for (long taken = 0; taken < pageBytes && !sorted.isEmpty(); taken += page.getLast().weight()) {
       page.add(sorted.pop());
     }
     return page;

@@ -79,7 +79,11 @@ public final class Piece {
     versions.forEach((key, version) -> entries.add(new Entry(key, version.encode())));
     entries.addAll(others);
     entries.sort(Entry.BY_KEY);
-    var packer = new PackedEntries.Builder(Math.toIntExact(writtenBytes + replacedBytes));
+    var packer =
+        new PackedEntries.Builder(
+            entries.stream()
+                .mapToInt(entry -> PackedEntries.bytesOf(entry.key(), entry.value()))
+                .sum());
     entries.forEach(entry -> packer.add(Bytes.EMPTY, entry.key(), entry.value()));
     return packer.build();
   }

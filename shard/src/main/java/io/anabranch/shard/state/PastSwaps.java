@@ -3,12 +3,13 @@ package io.anabranch.shard.state;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
+import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -25,16 +26,24 @@ public final class PastSwaps {
   record Kept(long since, long through, List<Long> fromVersions, FormerNames names) {}
 
   final MetaTable<DatabaseId, Kept> kept = new MetaTable<>('k', DatabaseId.class, Kept.class);
-  final MetaTable<Key, SchemaChange> changes = new MetaTable<>('e', Key.class, SchemaChange.class);
 
-  /** Returns those that came after a version, oldest first, unless some are no longer kept. */
-  public Optional<List<SchemaChange>> since(DatabaseId database, long version) {
+  /** They stay on the disk, since each may be twice the size of the schema. */
+  final MetaTable<Key, SchemaChange> changes =
+      new MetaTable<>('e', Key.class, SchemaChange.class, _ -> SchemaChange.NONE);
+
+  /**
+   * Returns those that altered a table after a version, oldest first, unless some are no longer
+   * kept.
+   */
+  public Optional<List<Translation>> since(
+      StoreReader store, DatabaseId database, long version, TableId table) {
     return Optional.ofNullable(kept.get(database))
         .filter(known -> known.since() <= version)
         .map(known ->
             known.fromVersions().stream()
                 .filter(from -> from >= version)
-                .map(from -> Objects.requireNonNull(changes.get(new Key(database, from))))
+                .map(from -> new Translation(changes.read(store, new Key(database, from))))
+                .filter(swap -> swap.alteration(table) != null)
                 .toList());
   }
 

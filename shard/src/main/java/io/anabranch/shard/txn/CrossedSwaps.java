@@ -93,17 +93,12 @@ public final class CrossedSwaps {
       throw Transactions.overtaken("The table was dropped while the rows were being sent.");
     }
     List<Translation> swaps =
-        term
-            .state()
+        term.state()
             .pastSwaps()
-            .since(database, version)
+            .since(term.shard().store(), database, version, table)
             .orElseThrow(() ->
                 Transactions.overtaken(
-                    "The schema changed too often while the rows were being sent."))
-            .stream()
-            .map(Translation::new)
-            .filter(swap -> swap.alteration(table) != null)
-            .toList();
+                    "The schema changed too often while the rows were being sent."));
     if (swaps.isEmpty()) {
       return UnaryOperator.identity();
     }

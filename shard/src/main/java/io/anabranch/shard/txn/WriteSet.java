@@ -3,6 +3,7 @@ package io.anabranch.shard.txn;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Heap;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.MemoryAccount;
@@ -221,7 +222,9 @@ public final class WriteSet {
 
   private static long heapOf(RowChange change) {
     long size = sizeOf(change);
-    return OVERHEAD_BYTES + (size < LARGE_BYTES ? COPIES : COPIES_OF_LARGE) * size;
+    long rows = Heap.ofArray(lengthOf(change.before())) + Heap.ofArray(lengthOf(change.after()));
+    return OVERHEAD_BYTES
+        + Math.max((size < LARGE_BYTES ? COPIES : COPIES_OF_LARGE) * size, 2 * rows);
   }
 
   private static long sizeOf(RowChange change) {

@@ -10,6 +10,7 @@ import io.anabranch.base.Wire;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +61,24 @@ class ApplierTest {
     store.close();
     storage.close();
     loop.close();
+  }
+
+  @Test
+  void pastSwapsAreReadFromTheDisk() {
+    Table table = role.schema().tables().getFirst();
+    SchemaChange change = new SchemaChange(List.of(TableChange.Altered.none(table)), Map.of());
+    CompletableFuture.runAsync(
+            () -> {
+              Batch batch = store.batch();
+              state.pastSwaps().add(batch, DATABASE, new SwitchPlan(0, change, null));
+              batch.commit(store.appliedIndex() + 1);
+            },
+            loop)
+        .join();
+    assertThat(state.pastSwaps().changes.all().values()).containsExactly(SchemaChange.NONE);
+    assertThat(state.pastSwaps().since(store, DATABASE, 0, table.id()).orElseThrow())
+        .extracting(Translation::change)
+        .containsExactly(change);
   }
 
   @Test

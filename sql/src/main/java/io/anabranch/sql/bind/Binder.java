@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +40,11 @@ public final class Binder {
           "text",
           "timestamp",
           "timestamptz");
+
+  private static final int TERMS_PER_CHECK = 256;
+
+  /** It is not a field, since a plan that outlives its session may keep a binder. */
+  private static final ScopedValue<Runnable> CHECK = ScopedValue.newInstance();
 
   private final Scope scope;
   private final Parameters parameters;
@@ -64,6 +70,11 @@ public final class Binder {
     this.scope = scope;
     this.parameters = parameters;
     this.termsBound = termsBound;
+  }
+
+  /** Runs work in which all binders now and then run a check, which may throw. */
+  public static <T> T checkedBy(Runnable check, Supplier<T> work) {
+    return ScopedValue.where(CHECK, check).call(work::get);
   }
 
   /** Returns a binder for another scope of the same statement. */
@@ -150,7 +161,11 @@ public final class Binder {
   /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
   public Expr bindOpen(Term term) {
     // Writing out a comparison with a list repeats its value, so the text's size is no bound.
-    if (termsBound.incrementAndGet() > MAX_TERMS) {
+    int count = termsBound.incrementAndGet();
+    if (count % TERMS_PER_CHECK == 1 && CHECK.isBound()) {
+      CHECK.get().run();
+    }
+    if (count > MAX_TERMS) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
     }

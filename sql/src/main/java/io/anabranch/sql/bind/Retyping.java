@@ -231,7 +231,8 @@ public final class Retyping {
           Expr.IsNull _,
           Expr.OnError _,
           Expr.Pinned _,
-          Expr.Seeded _ ->
+          Expr.Seeded _,
+          Expr.Bounded _ ->
           Exprs.withChildren(node, operands);
     };
   }

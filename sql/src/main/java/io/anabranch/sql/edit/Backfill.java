@@ -3,6 +3,7 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -77,7 +78,8 @@ final class Backfill {
     Expr pinned =
         Exprs.pin(
             Exprs.substitute(
-                Exprs.readLiterals(RowMapping.bounded(value), context.environment()),
+                CostlyExpressions.bound(
+                    Exprs.readLiterals(RowMapping.bounded(value), context.environment())),
                 readableVersions),
             context.environment(),
             new SplittableRandom(seed + column.id().value()).nextLong(),

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -45,7 +46,7 @@ public final class Fills {
       ColumnId column = target.column().id();
       Expr pinned =
           Exprs.pin(
-              Exprs.readLiterals(RowMapping.bounded(value), now),
+              CostlyExpressions.bound(Exprs.readLiterals(RowMapping.bounded(value), now)),
               now,
               seed + column.value(),
               present.layout().keyReferences());

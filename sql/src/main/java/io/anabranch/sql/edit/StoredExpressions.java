@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -64,7 +65,7 @@ final class StoredExpressions {
     if (!table.generatedFrom(column.id()).isEmpty()) {
       throw readsGenerated(column);
     }
-    return requireImmutable(expr, "generation expression");
+    return CostlyExpressions.bound(requireImmutable(expr, "generation expression"));
   }
 
   Expr check(Term term) {
@@ -73,7 +74,7 @@ final class StoredExpressions {
     if (Exprs.volatility(condition) != Volatility.IMMUTABLE) {
       throw SqlException.unsupported("a check that depends on the time, the time zone or chance");
     }
-    return condition;
+    return CostlyExpressions.bound(condition);
   }
 
   /**

@@ -46,7 +46,7 @@ final class ExpressionPrinter {
       case Expr.Case _ -> choice(operands);
       case Expr.Coalesce _ -> "COALESCE" + list(operands);
       case Expr.ExactCast cast -> print(new Expr.Cast(cast.type(), cast.operand(), false));
-      case Expr.OnError _, Expr.Pinned _, Expr.Seeded _ -> print(unwrapped(expr));
+      case Expr.OnError _, Expr.Pinned _, Expr.Seeded _, Expr.Bounded _ -> print(unwrapped(expr));
     };
   }
 
@@ -74,6 +74,7 @@ final class ExpressionPrinter {
     return switch (expr) {
       case Expr.Pinned pinned -> unwrapped(pinned.operand());
       case Expr.Seeded seeded -> unwrapped(seeded.operand());
+      case Expr.Bounded bounded -> unwrapped(bounded.operand());
       case Expr.OnError onError -> unwrapped(onError.attempt());
       default -> expr;
     };

@@ -8,6 +8,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
@@ -15,6 +16,8 @@ import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Term;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,5 +93,20 @@ class BinderTest {
     Term term = Parser.parseTerm("(".repeat(40) + "true" + " > ALL ('{t,f}'))".repeat(40));
     assertThatThrownBy(() -> new Binder(SCOPE, Parameters.none()).bind(term))
         .hasMessageContaining("too large");
+  }
+
+  @Test
+  void aCheckStopsTheBindingOfRepeatedOperands() {
+    Term nested = Parser.parseTerm("(".repeat(12) + "true" + " BETWEEN false AND true)".repeat(12));
+    var checks = new AtomicInteger();
+    Runnable third =
+        () -> {
+          if (checks.incrementAndGet() == 3) {
+            throw new CancellationException();
+          }
+        };
+    var binder = new Binder(_ -> Exprs.NULL, Parameters.none());
+    assertThatThrownBy(() -> Binder.checkedBy(third, () -> binder.bind(nested)))
+        .isInstanceOf(CancellationException.class);
   }
 }

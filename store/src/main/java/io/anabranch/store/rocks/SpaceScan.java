@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.LargeWork;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,30 +55,46 @@ public final class SpaceScan implements Scan {
   }
 
   @Override
-  public synchronized boolean next() {
+  public boolean next() {
+    int valueLength = advance();
+    if (valueLength > valueArray.length) {
+      // Closing must not have to wait for this thread's turn.
+      LargeWork.expect(valueLength);
+      readLongValue();
+    }
+    if (valueLength >= 0) {
+      value.set(valueArray, 0, valueLength);
+    }
+    return valueLength >= 0;
+  }
+
+  private synchronized void readLongValue() {
+    if (closed) {
+      throw Failures.closed();
+    }
+    valueArray = iterator.value();
+  }
+
+  /** Returns the length of the next value, which it reads if there is room, or -1 at the end. */
+  private synchronized int advance() {
     if (closed) {
       throw Failures.closed();
     }
     if (ended) {
-      return false;
+      return -1;
     }
     step();
     if (!iterator.isValid()) {
       ended = true;
       Failures.run(iterator::status);
-      return false;
+      return -1;
     }
     int keyLength = iterator.key(keyArray);
     if (keyLength > keyArray.length) {
       keyArray = iterator.key();
     }
-    int valueLength = iterator.value(valueArray);
-    if (valueLength > valueArray.length) {
-      valueArray = iterator.value();
-    }
     key.set(keyArray, Space.PREFIX_BYTES, keyLength - Space.PREFIX_BYTES);
-    value.set(valueArray, 0, valueLength);
-    return true;
+    return iterator.value(valueArray);
   }
 
   private void step() {

@@ -7,6 +7,7 @@ import io.anabranch.store.PackedEntries;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +35,8 @@ public final class Writes {
   /** A value of this size is not copied on the heap, which the copies would crowd. */
   private static final int LARGE_VALUE_BYTES = 1 << 20;
 
+  private static final int LARGE_PACKED_BYTES = 4 << 20;
+
   /** Takes one write. A null value deletes its key. */
   interface Visitor {
     void visit(Space space, Bytes key, @Nullable Bytes value);
@@ -55,7 +58,12 @@ public final class Writes {
     }
   }
 
-  private record Packed(Space space, PackedEntries entries) {}
+  private record Packed(Space space, PackedEntries entries) {
+    /** Only very large rows make a piece so long. */
+    boolean isLarge() {
+      return entries.packed().length() >= LARGE_PACKED_BYTES;
+    }
+  }
 
   private final Rocks rocks;
 
@@ -64,6 +72,10 @@ public final class Writes {
   private final Floors floors = new Floors();
   private final List<Write> large = new ArrayList<>();
   private final List<Packed> packed = new ArrayList<>();
+
+  /** A large piece and all after it, since a later one may set the same key. */
+  private final List<Packed> packedOffHeap = new ArrayList<>();
+
   private final boolean ahead;
   private @Nullable Encoded first;
   private long treeBytes;
@@ -86,7 +98,7 @@ public final class Writes {
   /** Returns the writes so far for {@link #addFirst}, unless any value is very large. */
   public Encoded encode() {
     Encoded encoded = rocks.call(_ -> encoder().toEncoded());
-    if (!large.isEmpty()) {
+    if (!large.isEmpty() || !packedOffHeap.isEmpty()) {
       throw new NotAhead();
     }
     return encoded;
@@ -130,7 +142,12 @@ public final class Writes {
 
   /** Sets keys of a space that is written in no other way, and not read before the commit. */
   public void setAll(Space space, PackedEntries entries) {
-    packed.add(new Packed(space, entries));
+    var some = new Packed(space, entries);
+    if (some.isLarge() || !packedOffHeap.isEmpty()) {
+      packedOffHeap.add(some);
+      return;
+    }
+    packed.add(some);
     expectedBytes += entries.packed().length() * 9L / 8;
   }
 
@@ -227,6 +244,7 @@ public final class Writes {
   public long commit() {
     return rocks.call(db -> {
       try (WriteBatch batch = encoder().finish()) {
+        packedOffHeap.forEach(some -> addOffHeap(batch, some));
         for (Write write : large) {
           addOffHeap(batch, write);
         }
@@ -239,13 +257,34 @@ public final class Writes {
     });
   }
 
+  private void addOffHeap(WriteBatch batch, Packed some) {
+    some.entries()
+        .forEach((array, keyFrom, keyLength, valueFrom, valueLength) ->
+            Failures.run(() ->
+                addOffHeap(
+                    batch,
+                    some.space(),
+                    Bytes.wrap(Arrays.copyOfRange(array, keyFrom, keyFrom + keyLength)),
+                    List.of(ByteBuffer.wrap(array, valueFrom, valueLength)))));
+  }
+
   private void addOffHeap(WriteBatch batch, Write write) throws RocksDBException {
+    addOffHeap(
+        batch,
+        write.space(),
+        write.key(),
+        write.pieces().stream().map(piece -> ByteBuffer.wrap(piece.array())).toList());
+  }
+
+  private void addOffHeap(WriteBatch batch, Space space, Bytes rowKey, List<ByteBuffer> pieces)
+      throws RocksDBException {
     try (Arena arena = Arena.ofConfined()) {
-      byte[] key = write.space().stored(write.key());
-      ByteBuffer value = arena.allocate(Bytes.totalLength(write.pieces())).asByteBuffer();
-      write.pieces().forEach(piece -> value.put(piece.array()));
+      byte[] key = space.stored(rowKey);
+      ByteBuffer value =
+          arena.allocate(pieces.stream().mapToLong(ByteBuffer::remaining).sum()).asByteBuffer();
+      pieces.forEach(value::put);
       batch.put(
-          rocks.families().handle(write.space().family()),
+          rocks.families().handle(space.family()),
           arena.allocate(key.length).asByteBuffer().put(key).flip(),
           value.flip());
     }
@@ -284,6 +323,7 @@ public final class Writes {
     pending.clear();
     large.clear();
     packed.clear();
+    packedOffHeap.clear();
     first = null;
     expectedBytes = 0;
     treeBytes = 0;
