@@ -36,9 +36,11 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     Scheduler scheduler = node.scheduler();
     Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
     SharedMachine.connect(node);
+    List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
+    scheduler.budget().turns().shareAmong(shards.size());
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
     var starting =
-        Placement.shardsOn(node.config(), node.topology()).stream()
+        shards.stream()
             .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))
             .toList();
     var warmUp = new WarmUp(node.folder().scratch().resolve("rehearsal"), scheduler);

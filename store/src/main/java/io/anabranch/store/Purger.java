@@ -205,7 +205,8 @@ final class Purger {
     // A compaction keeps the rows that an open view can see.
     List<View> earlier = rocks.openViews();
     while (!earlier.stream().allMatch(View::isClosed)
-        || !workers.chore(() -> rocks.families().compact(piece.space(), keys))) {
+        || !workers.chore(
+            () -> Priority.HOUSEKEEPING, () -> rocks.families().compact(piece.space(), keys))) {
       scheduler.sleep(POLL);
     }
   }

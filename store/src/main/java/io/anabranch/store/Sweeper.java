@@ -4,6 +4,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Loop;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.store.build.Builder;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.log.ChangeLog;
@@ -21,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -142,19 +144,19 @@ final class Sweeper {
    * would soon have RocksDB rewrite the large tables beside them.
    */
   private boolean sweep(Census census) {
-    Unused unused = workers.chore(() -> rocks.call(_ -> unused(census)));
-    if (!workers.chore(unused::isEmpty)) {
+    Unused unused = inTurn(() -> rocks.call(_ -> unused(census)));
+    if (!inTurn(unused::isEmpty)) {
       delete(unused, census.views());
     }
-    workers.runChore(rocks.families()::joinSmallFiles);
-    workers.runChore(rocks::survey);
+    runInTurn(rocks.families()::joinSmallFiles);
+    runInTurn(rocks::survey);
     return true;
   }
 
   private void delete(Unused unused, List<View> views) {
     // A restart must not come back to a shape that uses what is deleted.
-    workers.runChore(flush);
-    workers.runChore(() ->
+    runInTurn(flush);
+    runInTurn(() ->
         rocks.call(_ -> {
           unused.folders().forEach(Folders::delete);
           return true;
@@ -163,7 +165,7 @@ final class Sweeper {
       workers.scheduler().sleep(POLL);
     }
     Failpoints.reach("store.sweep");
-    workers.runChore(() -> {
+    runInTurn(() -> {
       unused.families().forEach(rocks.families()::drop);
       unused.ranges().delete();
     });
@@ -177,7 +179,19 @@ final class Sweeper {
     for (int poll = 0; poll < COMPACTION_POLLS && rocks.compacting(); poll++) {
       workers.scheduler().sleep(POLL);
     }
-    workers.runChore(rocks::deleteOrphans);
+    runInTurn(rocks::deleteOrphans);
+  }
+
+  /** A swap leaves garbage in every store of a node at the same moment. */
+  private <T> T inTurn(Supplier<T> chore) {
+    return workers.chore(() -> Priority.HOUSEKEEPING, chore);
+  }
+
+  private void runInTurn(Runnable chore) {
+    inTurn(() -> {
+      chore.run();
+      return true;
+    });
   }
 
   private Unused unused(Census census) {

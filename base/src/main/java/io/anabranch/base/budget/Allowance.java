@@ -133,8 +133,13 @@ final class Allowance {
     return Math.min(first, most * (idleShare - AWAITED_RESERVE) / 2);
   }
 
+  /** Returns the share of the machine that work leaves idle. */
+  static double reserve(boolean awaited) {
+    return awaited ? AWAITED_RESERVE : OTHER_RESERVE;
+  }
+
   private double change(Step seen, Tail.Count writes) {
-    double room = seen.idleShare() - (seen.awaited() ? AWAITED_RESERVE : OTHER_RESERVE);
+    double room = seen.idleShare() - reserve(seen.awaited());
     if (room < 0 && !seen.awaited() && seen.neighborAwaited()) {
       return -LARGEST_CUT;
     }

@@ -61,11 +61,29 @@ public final class Budget {
     void wrote(int all, int slow, boolean besideAwaited);
   }
 
+  private final class Readings implements Turns.Machine {
+    @Override
+    public boolean hasWrites() {
+      return Budget.this.hasWrites(scheduler.nanos());
+    }
+
+    @Override
+    public double idleShare() {
+      return idleShare;
+    }
+
+    @Override
+    public void worked(Priority priority, long nanos) {
+      shares.count(priority, nanos);
+    }
+  }
+
   private final Scheduler scheduler;
   private final int processors;
   private final Supplier<Unused> unused;
   private final Shares shares;
   private final Allowance allowance;
+  private final Turns turns;
   private final Tail writes = new Tail();
   private final Tail syncs = new Tail();
   private final Tail wakeUps = new Tail();
@@ -75,13 +93,13 @@ public final class Budget {
   private volatile long writtenAt;
   private volatile Tail.Beside beside = Tail.Beside.NOTHING;
   private volatile double granted;
+  private volatile double idleShare = 1;
 
   // The rest belongs to the chain of timers.
   private long steppedAt;
   private long workedAt;
   private long aboveFloorAt;
   private double writesPerSecond;
-  private double idleShare = 1;
   private double stolenShare;
   private int writesImputed;
   private long stepsWithoutWork;
@@ -97,6 +115,7 @@ public final class Budget {
     aboveFloorAt = steppedAt;
     shares = new Shares(processors, steppedAt);
     allowance = new Allowance(processors);
+    turns = new Turns(scheduler, processors, new Readings());
   }
 
   /**
@@ -134,6 +153,11 @@ public final class Budget {
   public long meter(Priority priority, Cost cost, long bytes) {
     shares.count(priority, cost.nanos(bytes));
     return cost.bytesPerSecond(shares.granted(priority));
+  }
+
+  /** Returns where steps wait that cost much the same for each shard, however small it is. */
+  public Turns turns() {
+    return turns;
   }
 
   /** Returns whether work of a priority should put off all that it can, for work above it. */
@@ -229,7 +253,8 @@ public final class Budget {
     boolean guarding = hasWrites(now);
     if (guarding && (used > 0 || ++stepsWithoutWork % STEPS_A_SECOND == 0)) {
       Unused lately = unused.get();
-      idleShare += WEIGHT_OF_AN_IDLE_SHARE * (lately.idle() - idleShare);
+      double before = idleShare;
+      idleShare = before + WEIGHT_OF_AN_IDLE_SHARE * (lately.idle() - before);
       stolenShare += WEIGHT_OF_A_STOLEN_SHARE * (lately.stolen() - stolenShare);
     }
     // A wait on this machine is slow if it alone would use up what a write may lose.

@@ -2,6 +2,8 @@ package io.anabranch.branching.feed;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.budget.Priority;
+import io.anabranch.base.budget.Turns;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
@@ -93,7 +95,9 @@ final class FeedWriter {
   int applySome(List<LogEntry> entries, CommitSizer sizer) {
     LogEntry first = entries.getFirst();
     if (!first.isCommit()) {
-      return applyEvent(first) ? 1 : 0;
+      // All of production's shards log such an event at once, and it changes every branch.
+      Turns turns = host.scheduler().budget().turns();
+      return turns.run(() -> Priority.AWAITED, () -> applyEvent(first)) ? 1 : 0;
     }
     MirrorData.Parts parts =
         host.onLoop(() -> Optional.ofNullable(host.data().parts())).orElse(null);
@@ -127,6 +131,7 @@ final class FeedWriter {
   }
 
   private boolean applyEvent(LogEntry entry) {
+    Failpoints.reach("feed.at-event");
     return logBetweenSwitches(
         new MirrorCommand.ApplyEvent(entry.bytes()),
         switch (entry.event()) {

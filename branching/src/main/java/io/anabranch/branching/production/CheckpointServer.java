@@ -5,6 +5,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.support.Checkpoints;
@@ -37,6 +38,9 @@ final class CheckpointServer implements AutoCloseable {
   private static final int MAX_CHECKPOINTS = 2;
 
   private static final Duration CATCH_UP = Duration.ofSeconds(1);
+
+  /** Every shard is asked at the same moment. The mirror waits half as long again. */
+  private static final Duration TURN_PATIENCE = Duration.ofSeconds(20);
 
   /** Each checkpoint flushes the store, so a branch node gets a few at once and then must wait. */
   private static final int CHECKPOINT_BURST = 5;
@@ -93,7 +97,13 @@ final class CheckpointServer implements AutoCloseable {
                 }
                 Store store = data.get().store();
                 String id = Long.toHexString(host.scheduler().random().nextLong());
-                return host.scheduler().offload(() -> checkpoint(store, id));
+                return host.scheduler()
+                    .budget()
+                    .turns()
+                    .take(
+                        () -> Priority.AWAITED,
+                        TURN_PATIENCE,
+                        () -> host.scheduler().offload(() -> checkpoint(store, id)));
               })
               .whenComplete((_, failure) -> {
                 if (failure != null && StoreException.isDamage(failure)) {

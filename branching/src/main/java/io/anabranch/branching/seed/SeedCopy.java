@@ -25,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,7 +151,7 @@ final class SeedCopy {
       try {
         woken = new CompletableFuture<>();
         if (!flushed) {
-          scheduler.await(scheduler.offload(this::flush));
+          inTurn(this::flush);
           flushed = true;
         } else if (adopted) {
           fillIn();
@@ -180,6 +181,11 @@ final class SeedCopy {
     store.flush();
     store.expectCopy(seed.checkpoint().manifest().totalBytes());
     return Done.DONE;
+  }
+
+  /** Every shard of a node is seeded at the same moment. */
+  private void inTurn(Supplier<Done> step) {
+    scheduler.budget().turns().run(this::priority, () -> scheduler.await(scheduler.offload(step)));
   }
 
   private void fillIn() {
@@ -231,7 +237,7 @@ final class SeedCopy {
     try {
       download(source);
       scheduler.await(SeedCopier.discardStaged(host, store));
-      scheduler.await(scheduler.offload(this::stage));
+      inTurn(this::stage);
     } catch (StoreException e) {
       verified.clear();
       scheduler.await(files.delete(id()));

@@ -49,6 +49,7 @@ public final class Switches {
   private final Transactions transactions;
   private final Readiness readiness;
   private final Riders riders;
+  private final SwitchTurns turns;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
   private int handovers;
@@ -64,6 +65,7 @@ public final class Switches {
       Riders riders) {
     this.riders = riders;
     this.term = term;
+    this.turns = new SwitchTurns(term);
     this.gates = gates;
     this.cuts = cuts;
     this.transactions = transactions;
@@ -73,7 +75,8 @@ public final class Switches {
 
   public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
     term.database(request.database());
-    return prepare(request.plan()).thenCompose(_ -> beginPrepared(request));
+    return turns.take(
+        request, () -> prepare(request.plan()).thenCompose(_ -> beginPrepared(request)));
   }
 
   /**
@@ -232,7 +235,14 @@ public final class Switches {
         });
   }
 
+  /** Production takes no turn: once one shard has swapped, writes wait for the others to. */
   public CompletableFuture<Progress> finish(SwitchRequests.Finish request) {
+    return request.outcome() == Outcome.COMMIT && !request.database().equals(DatabaseId.PRODUCTION)
+        ? turns.take(request, () -> finishNow(request))
+        : finishNow(request);
+  }
+
+  private CompletableFuture<Progress> finishNow(SwitchRequests.Finish request) {
     DatabaseId id = request.database();
     var key = new SwitchKey(id, request.switchId());
     Attempt attempt = gates.attempt(id);

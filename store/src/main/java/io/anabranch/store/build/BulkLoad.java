@@ -167,14 +167,12 @@ final class BulkLoad {
    */
   void ingest(long family, List<SortedFile> files) {
     for (List<SortedFile> group : Lists.partition(files, FILES_PER_INGEST)) {
-      runner
-          .workers()
-          .runChore(() ->
-              rocks.call(_ -> {
-                runner.requireWanted();
-                rocks.families().ingest(family, group.stream().map(this::link).toList());
-                return true;
-              }));
+      runner.chore(() ->
+          rocks.call(_ -> {
+            runner.requireWanted();
+            rocks.families().ingest(family, group.stream().map(this::link).toList());
+            return true;
+          }));
       Failpoints.reach("build.ingested");
     }
   }

@@ -18,10 +18,11 @@ import io.anabranch.store.tree.Tally;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,13 +98,13 @@ final class Job {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
     boolean small = isSmall(start, runner.workers());
-    BuildFolder folder =
-        small ? buildFolder : buildFolder.with(runner.workers().chore(this::caching));
+    BuildFolder folder = small ? buildFolder : buildFolder.with(runner.chore(this::caching));
     Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
-      inSlices((from, goOn) -> ledger.catchUp(build, from, goOn));
+      // Catching up never rests, since writes add to its work.
+      inSlices((from, goOn) -> ledger.catchUp(build, from, goOn), _ -> {});
     }
     Failpoints.reach("build.caught-up");
     long caughtUp = scheduler.nanos();
@@ -142,17 +143,20 @@ final class Job {
 
   private Build copy() {
     Build placed = onLoop(() -> ledger.place(start));
-    inSlices((from, goOn) -> ledger.copy(placed, from, goOn));
+    inSlices((from, goOn) -> ledger.copy(placed, from, goOn), runner::pay);
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 
   private Build bulkLoad(BuildFolder folder) {
     // The source is read from its files. And finished ranges are of use after a crash only if the
     // build that they belong to survives it.
-    runner.workers().runChore(rocks.families()::flush);
+    runner.chore(() -> {
+      rocks.families().flush();
+      return true;
+    });
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
     Product product = load.write();
-    long family = runner.workers().chore(rocks.families()::create);
+    long family = runner.chore(rocks.families()::create);
     try {
       load.ingest(family, product.files());
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));
@@ -167,11 +171,21 @@ final class Job {
     @Nullable Bytes runFrom(Bytes key, BooleanSupplier goOn);
   }
 
-  private void inSlices(Slice slice) {
-    for (Optional<Bytes> next = Optional.of(Bytes.EMPTY); next.isPresent(); ) {
-      Bytes from = next.get();
+  /** The listener hears each slice's processor time, before the next starts. */
+  private void inSlices(Slice slice, LongConsumer used) {
+    record Sliced(@Nullable Bytes next, long processorNanos) {}
+    LongSupplier processorNanos = runner.workers().builders()::processorNanos;
+    for (Bytes next = Bytes.EMPTY; next != null; ) {
+      Bytes from = next;
       long queued = scheduler.nanos();
-      next = onLoop(() -> Optional.ofNullable(slice.runFrom(from, allowance(queued))));
+      Sliced sliced =
+          onLoop(() -> {
+            long before = processorNanos.getAsLong();
+            Bytes end = slice.runFrom(from, allowance(queued));
+            return new Sliced(end, processorNanos.getAsLong() - before);
+          });
+      used.accept(sliced.processorNanos());
+      next = sliced.next();
     }
   }
 

@@ -3,6 +3,7 @@ package io.anabranch.store.build;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.View;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -108,6 +109,19 @@ final class TaskRunner {
     lanes.forEach(workers.scheduler()::await);
     requireWanted();
     return IntStream.range(0, count).mapToObj(results::get).toList();
+  }
+
+  /** Runs one of the build's chores in its turn. */
+  <T> T chore(Supplier<T> chore) {
+    return workers.chore(priority, chore);
+  }
+
+  /** Pays for processor time that the build has used on the loop, and rests. */
+  void pay(long processorNanos) {
+    Duration rest = workers.scheduler().budget().spendTime(priority.get(), processorNanos);
+    if (rest.isPositive()) {
+      workers.scheduler().sleep(rest);
+    }
   }
 
   TaskPacer pacer() {

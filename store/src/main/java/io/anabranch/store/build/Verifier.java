@@ -80,9 +80,7 @@ final class Verifier {
   /** Reads a build that has a family of its own from that family's files. */
   void verifyFiles(Meter meter) {
     Moment moment =
-        runner
-            .workers()
-            .chore(() -> rocks.call(_ -> buildFolder.once("moment", Moment.class, this::moment)));
+        runner.chore(() -> rocks.call(_ -> buildFolder.once("moment", Moment.class, this::moment)));
     List<Piece> pieces = moment.pieces();
     List<Tally> tallies = runner.runAll(pieces.size(), i -> read(moment, i, meter));
     Map<Space, Tally> found = new HashMap<>();

@@ -91,6 +91,11 @@ public record Workers(
     return scheduler.await(chores.submit(chore));
   }
 
+  /** Does as {@link #chore} in its turn, for one that all of a node's stores may have at once. */
+  public <T> T chore(Supplier<Priority> priority, Supplier<T> chore) {
+    return scheduler.budget().turns().run(priority, () -> chore(chore));
+  }
+
   public void runChore(Runnable chore) {
     chore(() -> {
       chore.run();
