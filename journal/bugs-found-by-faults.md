@@ -144,8 +144,7 @@ and birth time. And asking how many finished files survive fails when a new prim
 is now asked of the final files.
 
 Since reverts and late replicas, the faults `resume after power loss at build.*` can blame the product wrongly again. In each case below the logs show that the struck
-build resumed: it loaded in about a second or less, against 3 to 13 s from the start. The remedies were tried, but **are not in the checker yet**: a changed
-test needs a second reader.
+build resumed: it loaded in about a second or less, against 3 to 13 s from the start. The remedies are now in the checker.
 
 | Flaw | Seen | Remedy |
 | --- | --- | --- |

@@ -27,7 +27,7 @@ interface Service extends java.io.Closeable {
     return replicas().entrySet().stream()
         .flatMap(replica -> {
           RaftStatus status = replica.getValue().status();
-          return status.caughtUp()
+          return status.caughtUp() || status.changingLeader()
               ? Stream.empty()
               : Stream.of(
                   "shard "

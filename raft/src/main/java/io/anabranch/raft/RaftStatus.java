@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader a hint for clients that asked the wrong replica
  * @param caughtUp whether it votes, knows a leader, and is applying what that leader commits
+ * @param changingLeader whether it was caught up a moment ago, and lacks only a leader that serves
  * @param waiting why it is not caught up, in words for an operator
  * @param damage what an {@linkplain RaftGroup#inspect inspection} found, until it is repaired
  * @param majorityAtWork whether it leads, and a majority without it is sound and has unfinished
@@ -21,6 +22,7 @@ public record RaftStatus(
     long commitIndex,
     long appliedIndex,
     boolean caughtUp,
+    boolean changingLeader,
     @Nullable String waiting,
     @Nullable String damage,
     boolean majorityAtWork) {

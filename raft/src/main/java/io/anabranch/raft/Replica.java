@@ -41,6 +41,8 @@ import org.slf4j.LoggerFactory;
 /** One member of a group: its term, its vote and its role. All of it runs on the strand. */
 final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final String LEADERLESS = "has no leader";
+  private static final String ELECTED = "was elected, and is committing and applying its log";
 
   /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */
   private static final long MAX_UNSYNCED_BYTES = RaftGroup.MAX_COMMAND_BYTES + (64L << 20);
@@ -76,6 +78,7 @@ final class Replica {
   private boolean diskHung;
   private boolean retiring;
   private boolean withdrawn;
+  private long changingUntilTick;
   private volatile RaftStatus status;
 
   Replica(
@@ -103,7 +106,8 @@ final class Replica {
             log.last().index(),
             commitIndex,
             applier.appliedIndex(),
-            false,
+            /* caughtUp= */ false,
+            /* changingLeader= */ false,
             "starting",
             null,
             /* majorityAtWork= */ false);
@@ -609,6 +613,9 @@ final class Replica {
                 ? RaftStatus.Role.RECOVERING
                 : election != null ? RaftStatus.Role.CANDIDATE : RaftStatus.Role.FOLLOWER;
     String waiting = waiting();
+    if (waiting == null) {
+      changingUntilTick = ticks + Ticks.CHANGE_OF_LEADER;
+    }
     status =
         new RaftStatus(
             role,
@@ -618,6 +625,7 @@ final class Replica {
             commitIndex,
             applier.appliedIndex(),
             waiting == null,
+            ticks < changingUntilTick && (LEADERLESS.equals(waiting) || ELECTED.equals(waiting)),
             waiting,
             inspection.damage(),
             leadership != null
@@ -650,9 +658,9 @@ final class Replica {
         if (!admission.isOpen()) {
           yield admission.reason();
         } else if (leadership != null) {
-          yield applier.serving() ? null : "was elected, and is committing and applying its log";
+          yield applier.serving() ? null : ELECTED;
         } else if (following == null || liveLeader() == null) {
-          yield "has no leader";
+          yield LEADERLESS;
         }
         yield applier.reached(following.leaderCommit() - Applier.SMALL_BACKLOG)
             ? null

@@ -33,6 +33,9 @@ final class Ticks {
 
   static final int QUORUM_LOST = SECOND;
 
+  /** A handover or an election that ends within this is no trouble to report. */
+  static final int CHANGE_OF_LEADER = SECOND;
+
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
   static final int HANDOVER = 4;
 

@@ -113,7 +113,7 @@ class LostSeedTest {
       cluster.kill(only);
       DurableFiles.delete(only.dataDir());
       deleteCheckpoints();
-      cluster.ok("merge", "apply", "rekey", "--no-wait", "--keep", "0");
+      cluster.ok("merge", "apply", "rekey", "--no-wait");
       await()
           .atMost(Duration.ofMinutes(1))
           .until(
@@ -130,6 +130,8 @@ class LostSeedTest {
         .untilAsserted(() ->
             assertThat(cluster.query("own", "SELECT * FROM keyed ORDER BY id"))
                 .containsExactly("2|2|0", "3|3|30", "4|4|40"));
+    // The mirror outlives its branches while a change of key can be reverted.
+    cluster.ok("merge", "finish", "rekey");
     cluster.ok("branch", "drop", "own");
     cluster.ok("branch", "drop", "rekey");
   }
@@ -164,8 +166,7 @@ class LostSeedTest {
       return cluster.query(branch, SUM);
     } catch (SQLException e) {
       assertThat(e.getSQLState()).isEqualTo("57P03");
-      // The gateway leaves out a last try that would not fit.
-      assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(19));
+      assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
       return firstAnswer(branch);
     }
   }

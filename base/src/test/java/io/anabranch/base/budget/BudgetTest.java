@@ -136,7 +136,7 @@ class BudgetTest {
     new Work(neighbor, HOUSEKEEPING, 8);
     var merge = new Work(budget, AWAITED, 8);
     run(1);
-    assertThat(merge.processorsOver(1)).isGreaterThan(4);
+    assertThat(merge.processorsOver(1)).isGreaterThan(4.5);
   }
 
   @Test

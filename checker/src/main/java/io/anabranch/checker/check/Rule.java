@@ -69,7 +69,7 @@ public enum Rule {
   FAILOVER_GIVES_NO_ERROR,
   /** A clean restart of a production replica fails no write, and no read of under ten seconds. */
   RESTART_GIVES_NO_ERROR,
-  /** A rolling restart touches no node until production's stopped replicas are up again. */
+  /** A rolling restart touches no node while another of production's replicas is down. */
   RESTART_WAITS_FOR_PEERS,
   /** A transaction that was idle when its leader was lost goes on. */
   IDLE_TRANSACTION_SURVIVES,

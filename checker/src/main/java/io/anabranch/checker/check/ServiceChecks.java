@@ -38,8 +38,8 @@ final class ServiceChecks {
   /** What the gateway answers once it stops trying a shard. */
   private static final Set<String> GIVING_UP = Set.of("40003", "57P03");
 
-  /** The gateway tries for 20 seconds, and may skip a last attempt that would not fit. */
-  private static final long RETRY_MILLIS = 19_000;
+  /** The gateway tries for this long. */
+  private static final long RETRY_MILLIS = 20_000;
 
   private final Events events;
 

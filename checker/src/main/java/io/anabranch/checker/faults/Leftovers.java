@@ -35,6 +35,10 @@ final class Leftovers {
     }
   }
 
+  static boolean isBuilding(Machine machine) {
+    return !files(machine, "**/builds/**").isEmpty();
+  }
+
   private static List<String> find(Cluster cluster) {
     var found = new ArrayList<String>();
     for (Machine machine : cluster.all()) {

@@ -11,12 +11,15 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
 /** Faults that need a build or a seed of some hundred megabytes. */
 final class LongCopies {
   private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.SAME_KEYS);
-  private static final Aim INGESTED = new Aim("build.ingested", Side.PRODUCTION, Course.DIRECT);
+  private static final Aim INGESTED = new Aim("build.ingested", Side.PRODUCTION, Course.SAME_KEYS);
   private static final Aim COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
 
   private LongCopies() {}
@@ -53,6 +56,9 @@ final class LongCopies {
     // The merge that is under way may be going to be cancelled, and its files with it.
     cycles.favour(late.course());
     awaitMore(cycles::merges, cycles.merges());
+    if (late.side() == Side.PRODUCTION) {
+      awaitLoneBuild(stage);
+    }
     FileTime began = FileTime.from(Instant.now());
     stage.aim(
         late,
@@ -60,13 +66,35 @@ final class LongCopies {
           int doneBefore = done.getAsInt();
           Set<Disk.TableFile> finished = tableFiles(machine);
           Scenarios.losePower(stage.strike(stage.cluster().replicas(late.side())));
-          stage.cluster().recover();
+          // Slow followers can take several more merges to recover, whose files would be counted.
+          var recovered =
+              CompletableFuture.runAsync(
+                  stage.cluster()::recover, Thread.ofPlatform().daemon()::start);
           awaitMore(done, doneBefore);
           Set<Disk.TableFile> made =
               Sets.filter(tableFiles(machine), file -> file.created().compareTo(began) > 0);
           stage.note(
               new Event.Resumed(
                   late.toString(), bytes(made), bytes(Sets.intersection(made, finished))));
+          recovered.join();
+        });
+  }
+
+  /** Waits for a merge that starts while nothing is being built for an earlier one's revert. */
+  private static void awaitLoneBuild(Stage stage) {
+    Cycles cycles = stage.cycles();
+    var seen = new AtomicInteger(cycles.applied());
+    var wasIdle = new AtomicBoolean();
+    Patience.until(
+        "a merge with no other build beside it",
+        () -> {
+          int applied = cycles.applied();
+          if (seen.getAndSet(applied) < applied && wasIdle.get()) {
+            return true;
+          }
+          wasIdle.set(
+              stage.cluster().replicas(Side.PRODUCTION).stream().noneMatch(Leftovers::isBuilding));
+          return false;
         });
   }
 

@@ -4,8 +4,10 @@ import io.anabranch.checker.history.Event;
 import io.anabranch.checker.history.History;
 import io.anabranch.checker.history.Span;
 import io.anabranch.checker.workload.Patience;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node as a child process, with its address and its disk. */
@@ -82,6 +84,14 @@ final class Machine {
           new Event.Breakdown(Span.now(), id + " exited by itself with " + process.exitValue()));
     }
     process = Programs.start(command);
+  }
+
+  /** Starts a dead node with more options, this once. */
+  synchronized void startWith(List<String> options) {
+    List<String> usual = List.copyOf(command.command());
+    command.command(Stream.concat(usual.stream(), options.stream()).toList());
+    start();
+    command.command(usual);
   }
 
   /** Kills the node for good, even if another thread is just recovering the cluster. */

@@ -8,9 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the command {@code restart}, and acts as the service manager that it calls. */
@@ -53,22 +51,13 @@ final class RollingRestarts {
             () -> stage.tool().run(command.toArray(String[]::new)),
             Thread.ofPlatform().daemon()::start);
     var left = new ArrayList<>(nodes);
-    // Only a node that has not been up since its start counts, as a new leader is down for a
-    // moment.
-    Set<Machine> away = new LinkedHashSet<>(stage.cluster().replicas(Side.PRODUCTION));
     while (!answer.isDone()) {
       for (Machine node : nodes) {
-        boolean asked = Files.deleteIfExists(requests.resolve(node.toString()));
-        away.removeIf(stage.cluster()::isUp);
-        if (asked) {
-          stage.note(
-              new Event.Restarted(node.toString(), away.stream().map(Machine::toString).toList()));
+        if (Files.deleteIfExists(requests.resolve(node.toString()))) {
+          stage.note(new Event.Restarted(node.toString(), downInProduction(stage, node)));
           stage.strike(node).stopCleanly();
           node.start();
           left.remove(node);
-          if (node.side() == Side.PRODUCTION) {
-            away.add(node);
-          }
         }
       }
       if (Span.since(start).millis() > outageMillis) {
@@ -79,5 +68,12 @@ final class RollingRestarts {
     if (!answer.join().ok() || !left.isEmpty()) {
       throw new IllegalStateException("restart left out " + left + ", and gave " + answer.join());
     }
+  }
+
+  private static List<String> downInProduction(Stage stage, Machine leaving) {
+    return stage.cluster().replicas(Side.PRODUCTION).stream()
+        .filter(other -> !other.equals(leaving) && !stage.cluster().isUp(other))
+        .map(Machine::toString)
+        .toList();
   }
 }

@@ -33,6 +33,7 @@ public final class Scenarios {
     addNetworkFaults();
     addDiskFaults();
     addLogFaults();
+    all.addAll(SecondFaults.all());
     for (Aim aim : Aim.all()) {
       add("crash at " + aim, stage -> stage.aim(aim, Machine::kill));
       add("freeze at " + aim, stage -> stage.aim(aim, machine -> freeze(stage, machine)));
@@ -188,6 +189,13 @@ public final class Scenarios {
         (stage, machine) -> {
           machine.kill();
           machine.disk().damage("**/store-*/*.sst", stage.random());
+        });
+    onEach(
+        Role.withDisks().stream().filter(role -> role.side() != Side.CONTROL).toList(),
+        "one bad block on",
+        (_, machine) -> {
+          machine.stopCleanly();
+          machine.disk().damageLargest("**/store-*/*.sst");
         });
     for (Side side : Side.values()) {
       add(

@@ -263,7 +263,7 @@ public sealed interface Event {
   /** The bytes of the files that a long copy ended with, and of those that predate a late crash. */
   record Resumed(String work, long madeBytes, long keptBytes) implements Event {}
 
-  /** The command {@code restart} touched a node while these of production had yet to come up. */
+  /** The command {@code restart} touched a node while these others of production were down. */
   record Restarted(String node, List<String> down) implements Event {}
 
   /** Whether a machine that had been replaced got back into the cluster, when it was started. */

@@ -41,6 +41,7 @@ public final class Cycles {
 
   private volatile Course favoured = Course.ANY;
   private final AtomicInteger branches = new AtomicInteger();
+  private final AtomicInteger applied = new AtomicInteger();
   private final AtomicInteger merges = new AtomicInteger();
   private final AtomicInteger swaps = new AtomicInteger();
 
@@ -90,6 +91,11 @@ public final class Cycles {
     return branches.get();
   }
 
+  /** Counts the merges that have been applied, or are just about to be. */
+  public int applied() {
+    return applied.get();
+  }
+
   /** Counts the merges that have ended. */
   public int merges() {
     return merges.get();
@@ -123,6 +129,7 @@ public final class Cycles {
     List<Long> held = random.nextInt(3) == 0 ? bystander.pause() : List.of();
     Generation before = current;
     long allowed = Span.now();
+    applied.incrementAndGet();
     if (finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured)) {
       revertible =
           next.rekeyed() != current.rekeyed() ? Optional.of(branch.name()) : Optional.empty();

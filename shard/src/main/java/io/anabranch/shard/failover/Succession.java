@@ -1,5 +1,7 @@
 package io.anabranch.shard.failover;
 
+import static java.util.stream.Collectors.partitioningBy;
+import java.util.Map;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.EarlyReleases;
@@ -20,7 +22,11 @@ public final class Succession {
   /** Weights are heap. A megabyte is some 1,300 rows of 100 bytes. */
   private static final long IDLE_WEIGHT_PER_TICK = 1 << 20;
 
+  /** Of light copies, and as much again of heavier ones, which so cannot crowd those out. */
   private static final long IDLE_WEIGHT_IN_ALL = 16 << 20;
+
+  /** Saving a heavy one takes as long as its commit, so the next waits until this has paid for it. */
+  private static final long HEAVY_WEIGHT_PER_TICK = 256 << 10;
 
   /** Saving more than this at once makes a pause that other writes notice. */
   private static final long QUICK_WEIGHT = 4 << 20;
@@ -37,6 +43,7 @@ public final class Succession {
   private final Transactions transactions;
   private final Saves saves;
   private int leavingTicks;
+  private long heavyDebt;
 
   public Succession(Term term, Transactions transactions) {
     this.term = term;
@@ -66,21 +73,39 @@ public final class Succession {
 
   public void tick() {
     leavingTicks = Math.max(0, leavingTicks - 1);
-    List<ShardTransaction> all = transactions.all();
-    long held = all.stream().mapToLong(Succession::savedWeight).sum();
-    long allowance = IDLE_WEIGHT_PER_TICK;
-    for (ShardTransaction transaction : all) {
+    heavyDebt = Math.max(0, heavyDebt - HEAVY_WEIGHT_PER_TICK);
+    Map<Boolean, List<ShardTransaction>> byLightness =
+        transactions.all().stream()
+            .collect(partitioningBy(one -> one.memory().used() <= IDLE_WEIGHT_PER_TICK));
+    saveIdle(
+        byLightness.getOrDefault(true, List.of()),
+        (saved, next) -> saved + next <= IDLE_WEIGHT_PER_TICK);
+    heavyDebt +=
+        saveIdle(byLightness.getOrDefault(false, List.of()), (saved, _) -> heavyDebt + saved == 0);
+  }
+
+  /** Whether a tick that has saved so much may save a further weight. */
+  private interface Allowance {
+    boolean covers(long saved, long next);
+  }
+
+  /** Returns the weight that it saved. */
+  private long saveIdle(List<ShardTransaction> candidates, Allowance allowance) {
+    long held = candidates.stream().mapToLong(Succession::savedWeight).sum();
+    long saved = 0;
+    for (ShardTransaction transaction : candidates) {
       long weight = transaction.memory().used();
       long growth = weight - savedWeight(transaction);
       if (transaction.saveState().countUnchangedTick() >= IDLE_TICKS
-          && weight <= allowance
+          && allowance.covers(saved, weight)
           && held + growth <= IDLE_WEIGHT_IN_ALL
           && saves.isBehind(transaction)) {
         saves.save(transaction);
-        allowance -= weight;
+        saved += weight;
         held += growth;
       }
     }
+    return saved;
   }
 
   private CompletableFuture<Boolean> prepare(HandoverCause cause, long deadlineNanos) {

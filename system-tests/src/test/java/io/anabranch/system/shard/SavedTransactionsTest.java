@@ -142,6 +142,18 @@ class SavedTransactionsTest extends ShardsTest {
   }
 
   @Test
+  void anIdleTransactionOfManyRowsOutlivesALeaderThatIsLost() {
+    Transaction transaction = session.begin();
+    runAndIdle(
+        t.insertAll(0, IntStream.rangeClosed(3, 6000).mapToObj(id -> List.<Object>of(id, 7)).toList()),
+        transaction);
+    shards.loseLeader(0);
+    transaction.commit();
+
+    assertThat(t.scan(0).rows(session).size()).isEqualTo(6000);
+  }
+
+  @Test
   void aCopyThatLacksTheLastStepCannotCommit() {
     Transaction transaction = session.begin();
     runAndIdle(t.set(0, 1, "v", "11"), transaction);

@@ -1,0 +1,11 @@
+# Tests that had been loosened
+
+| Test | Had become | Now |
+| --- | --- | --- |
+| `RESTART_WAITS_FOR_PEERS` | Only nodes that had yet to come up counted | Restored, once [the product was fixed](bugs/new-leader-reports-itself-down.md) |
+| `LostSeedTest` and the checker | `57P03` was allowed after 19 s, for a last try that the gateway was thought to leave out | 20 s. Twenty statements and logins against dead shards each took 20.01 to 20.06 s |
+| `LostSeedTest` | `--keep 0`, so that the mirror goes | The default, and `merge finish` at the end |
+| `LostSeedTest` | A query during a new seed may get `57P03` after the full 20 s, and ask again | Left. Requiring the first try to answer would require a node to start and copy within 20 s, which is a speed figure |
+| `BudgetTest` | Over 4 processors, for 4.5 | Restored. It models chance with one fixed seed, so it cannot fail now and then |
+| `WORK_RESUMES` | Raised false alarms | The rule is unchanged. Its fault has [the three remedies](bugs-found-by-faults.md#telling-whether-work-resumed) |
+| The `bulk` lane | No longer narrows a key under its `COPY` | Left, since it would fail for [an open bug](bugs/lone-copy-fails-at-a-change-of-key.md), which has a script of its own |
