@@ -1,7 +1,7 @@
 package io.anabranch.shard.failover;
 
 import static java.util.stream.Collectors.partitioningBy;
-import java.util.Map;
+
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.EarlyReleases;
@@ -10,6 +10,7 @@ import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,7 +26,9 @@ public final class Succession {
   /** Of light copies, and as much again of heavier ones, which so cannot crowd those out. */
   private static final long IDLE_WEIGHT_IN_ALL = 16 << 20;
 
-  /** Saving a heavy one takes as long as its commit, so the next waits until this has paid for it. */
+  /**
+   * Saving a heavy one takes as long as its commit, so the next waits until this has paid for it.
+   */
   private static final long HEAVY_WEIGHT_PER_TICK = 256 << 10;
 
   /** Saving more than this at once makes a pause that other writes notice. */

@@ -145,7 +145,8 @@ class SavedTransactionsTest extends ShardsTest {
   void anIdleTransactionOfManyRowsOutlivesALeaderThatIsLost() {
     Transaction transaction = session.begin();
     runAndIdle(
-        t.insertAll(0, IntStream.rangeClosed(3, 6000).mapToObj(id -> List.<Object>of(id, 7)).toList()),
+        t.insertAll(
+            0, IntStream.rangeClosed(3, 6000).mapToObj(id -> List.<Object>of(id, 7)).toList()),
         transaction);
     shards.loseLeader(0);
     transaction.commit();
