@@ -55,7 +55,19 @@ def rows(connection, *statements):
 class Cluster:
     """Nodes: production-N, branch-N, catalog-N, production-gateway-N and branch-gateway-N, each N from 1."""
 
-    def __init__(self, shards=2, replicas=1, gateways=1, memory="768MB", retention="4GB", home=HOME, port=PORT):
+    def __init__(
+        self,
+        shards=2,
+        replicas=1,
+        gateways=1,
+        memory="768MB",
+        retention="4GB",
+        home=HOME,
+        port=PORT,
+        host="127.0.0.1",
+        bind=None,
+    ):
+        self.host = f"[{host}]" if ":" in host else host
         self.home, self.port, self.urls = home, port, {}
         self.dir = tempfile.mkdtemp(prefix="anabranch-repro-")
         _open.append(self)
@@ -69,7 +81,8 @@ class Cluster:
         text = f"version = 1\nshards = {shards}\nreplicas = {replicas}\nlog_retention = '{retention}'\n"
         for n, (name, cluster, role, client) in enumerate(nodes):
             size = {"shard": memory, "gateway": "512MB", "catalog": "384MB"}[role]
-            text += f"\n[[node]]\nid = '{name}'\ncluster = '{cluster}'\nrole = '{role}'\nhost = '127.0.0.1'\n"
+            text += f"\n[[node]]\nid = '{name}'\ncluster = '{cluster}'\nrole = '{role}'\nhost = '{host}'\n"
+            text += f"bind = '{bind}'\n" if bind else ""
             text += f"port = {port + 20 + 2 * n}\nmemory = '{size}'\n" + (f"client_port = {client}\n" if client else "")
         with open(f"{self.dir}/cluster.toml", "w") as file:
             file.write(text)
@@ -102,7 +115,7 @@ class Cluster:
         if database not in self.urls:
             self.urls[database] = urlparse(self.must("url", database)["url"])
         url, port = self.urls[database], self.port + gateway - 1 + (0 if database == "production" else 5)
-        return f"postgresql://{url.username}:{url.password}@127.0.0.1:{port}/{database}"
+        return f"postgresql://{url.username}:{url.password}@{self.host}:{port}/{database}"
 
     def connect(self, database="production", gateway=1):
         connection = psycopg2.connect(self.url(database, gateway), connect_timeout=30)

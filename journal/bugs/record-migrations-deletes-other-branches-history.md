@@ -12,5 +12,3 @@ production's. This one was the branch's own.
 beside its own, so nothing is deleted. The tools that keep one version go through their usual rules: golang-migrate's highest wins, and Alembic is refused.
 
 **Test.** `MigrationToolsTest.aHistoryTableThatIsTheBranchsOwnDeletesNothing`.
-
-**Left.** By reasoning, a history row that the branch sets aside as a misfit would still look deleted. That takes a change of a column's type in the tool's own table.

@@ -13,4 +13,4 @@ the merge's review each gain a trailing field. A warning for every merge without
 
 **Test.** `MigrationToolsTest.aResetOfTheHistoryIsNotAdvisedAndNeverPassesForUpToDate`.
 
-**Left.** A reset between the merge and the recording goes unnoticed, since nothing says whether a merge has been recorded. So does one of a table that only `--table` names.
+**Left.** A reset of a table that only `--table` names goes unnoticed. One after the merge [came later](reset-after-the-merge-loses-the-migration-history.md).

@@ -13,6 +13,3 @@ reverted, or one from before its merge was reverted since, as that of the lower 
 from. It also meets branches whose history is right. The manual now says to try again on a new branch.
 
 **Test.** `MigrationToolsTest.aRevertedMigrationIsNotRecordedFromItsBranchOrOneStackedOnIt` and `aMigrationThatWasRolledBackIsNotRecordedAgain`.
-
-**Left.** Where the key is not serial, as in Sequelize, Rails, Liquibase and Flyway, recording an old branch again after another has rolled its migration back
-still puts the row back. That needs a way to give up the own rows of one table without hiding production's.

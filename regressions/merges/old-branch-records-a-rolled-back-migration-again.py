@@ -4,7 +4,7 @@ Trigger: a history table whose key is the migration's name. One branch is merged
 back and is recorded, and then the first is recorded again.
 Right: the history stays empty. The control does not record the first branch again.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -3,7 +3,7 @@
 Trigger: a branch is reset between its merge and record-migrations.
 Right: the migration is recorded, or record-migrations refuses. The control leaves the reset out.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

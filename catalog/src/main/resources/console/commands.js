@@ -91,12 +91,33 @@ async function revertMerge(name, merge) {
 
 export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
 
-export function commands(name, merge, diff, { me, may, act, busy }) {
+async function finishMerge(name, merge) {
+  const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
+  if (await confirmed(h("p", {}, question), about(merge))) {
+    await follow(await post(["branches", name, "merge", "finish"], { id: merge.id }));
+  }
+}
+
+/** The label is an attribute too, so that the next command never inherits this one's focus. */
+function command(label, onclick, kind, busy) {
+  return h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
+}
+
+/** The buttons of a merge that can still be reverted. In a list, they give its number. */
+export function revertOrFinish(name, merge, { act, busy }, suffix = "") {
+  return (
+    merge.revertible_until && [
+      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge)), undefined, busy),
+      command(`Finish${suffix}`, () => act(() => finishMerge(name, merge)), undefined, busy),
+    ]
+  );
+}
+
+export function commands(name, merge, diff, context) {
+  const { me, may, act, busy } = context;
   if (!reviewed.has(name)) reviewed.set(name, diff.revision);
 
-  // The label is an attribute too, so that the next command never inherits this one's focus.
-  const button = (label, onclick, kind) =>
-    h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
+  const button = (label, onclick, kind) => command(label, onclick, kind, busy);
   const path = (verb) => ["branches", name, "merge", verb];
   // The branch may have a newer merge by the time that a command is sent.
   const send = (verb, body) => act(() => post(path(verb), { id: merge.id, ...body }));
@@ -146,23 +167,9 @@ export function commands(name, merge, diff, { me, may, act, busy }) {
     ];
   }
 
-  async function finish() {
-    const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
-    if (await confirmed(h("p", {}, question), about(merge))) {
-      await follow(await post(path("finish"), { id: merge.id }));
-    }
-  }
-
   const isSteward = merge && (may("approver") || [merge.owner, merge.requested_by].includes(me));
   if (hasEnded(merge)) {
-    return [
-      request(),
-      isSteward &&
-        merge.revertible_until && [
-          button("Revert", () => act(() => revertMerge(name, merge))),
-          button("Finish", () => act(finish)),
-        ],
-    ];
+    return [request(), isSteward && revertOrFinish(name, merge, context)];
   }
   if (!isSteward) {
     return quiet(`Only ${merge.owner}, who owns the branch, its requester or an approver can move it on.`);

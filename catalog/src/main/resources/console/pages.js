@@ -1,6 +1,7 @@
 // Each page fetches what it shows and returns its nodes. It is run again every second.
 
 import { get, unless } from "./api.js";
+import { revertOrFinish } from "./commands.js";
 import { diffCard } from "./diff.js";
 import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
@@ -83,7 +84,7 @@ export async function branchPage(context, name) {
   ];
 }
 
-export async function mergesPage() {
+export async function mergesPage(context) {
   const { merges } = await get("merges");
   const columns = [
     ["Branch", (merge) => branchLink(merge.branch)],
@@ -93,6 +94,14 @@ export async function mergesPage() {
     ["Approved by", (merge) => merge.approved_by],
     ["Applied by", (merge) => merge.applied_by],
     ["Ended", (merge) => time(merge.ended_at)],
+    [
+      "Still revertible",
+      (merge) =>
+        merge.revertible_until &&
+        (context.may("approver") || merge.requested_by === context.me
+          ? h("div", { class: "row" }, revertOrFinish(merge.branch, merge, context, ` ${merge.id}`))
+          : "yes"),
+    ],
   ];
   return card(
     "Merges",

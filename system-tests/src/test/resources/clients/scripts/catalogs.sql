@@ -46,3 +46,8 @@ ALTER TABLE "Described" RENAME id TO number;
 ALTER SEQUENCE "Described_id_seq" RENAME TO "Described_number_seq";
 ALTER SEQUENCE missing_seq RENAME TO other_seq;
 SELECT pg_get_serial_sequence('"Described"', 'number');
+CREATE TABLE quote (line_id serial PRIMARY KEY);
+CREATE TABLE quote_line (id bigint GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME quote_line_id_seq1) PRIMARY KEY);
+ALTER SEQUENCE quote_line_id_seq1 AS bigint;
+ALTER SEQUENCE quote_line_id_seq AS integer;
+SELECT pg_get_serial_sequence('quote', 'line_id'), pg_get_serial_sequence('quote_line', 'id');

@@ -101,3 +101,8 @@ INSERT INTO bill_line DEFAULT VALUES RETURNING id;
 SELECT id FROM loans WHERE id IN ((SELECT max(id) FROM loans));
 SELECT id FROM loans WHERE id NOT IN ((SELECT max(id) FROM loans WHERE id < 0));
 SELECT id FROM loans WHERE (day, id) < (clock_timestamp(), 3) ORDER BY 1;
+CREATE TABLE unneeded (id int PRIMARY KEY);
+INSERT INTO unneeded VALUES (9);
+WITH w AS (SELECT 10 / (g - 3) x FROM generate_series(1, 5) g) SELECT id FROM unneeded WHERE (id > 0 OR id = (SELECT sum(x) FROM w)) AND id > (SELECT count(x) FROM w);
+SELECT generate_series(1, 2) FROM generate_series(1, 3) WHERE generate_series > 2;
+SELECT count(*) FROM (SELECT generate_series(1, 5) FROM generate_series(1, 40) g WHERE random() < 0.5) s HAVING count(*) % 5 <> 0;

@@ -151,6 +151,18 @@ public final class ApiClient {
     return call(Endpoint.MERGES, "");
   }
 
+  public Recordings recordings(String branch) {
+    return call(Endpoint.RECORDINGS, branch);
+  }
+
+  public void recorded(String branch, long merge, List<Recordings.Mark> marks) {
+    call(
+        Endpoint.RECORDED,
+        branch,
+        new Recordings.Done(
+            merge, marks.subList(Math.max(0, marks.size() - Recordings.MOST_MARKS), marks.size())));
+  }
+
   public MergeStatus mergeStatus(String branch) {
     return call(Endpoint.MERGE, branch);
   }

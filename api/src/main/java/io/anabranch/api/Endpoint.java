@@ -92,6 +92,12 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Empty, MergeStatus> MERGE_WAIT =
       post("/branches/{name}/merge/wait", MergeStatus.class);
 
+  public static final Endpoint<Empty, Recordings> RECORDINGS =
+      get("/branches/{name}/recordings", Recordings.class);
+  public static final Endpoint<Recordings.Done, Empty> RECORDED =
+      new Endpoint<>(
+          Method.POST, "/branches/{name}/recordings", Recordings.Done.class, Empty.class);
+
   public static final Endpoint<Empty, Users.User> ME = get("/me", Users.User.class);
   public static final Endpoint<Empty, Users> USERS = get("/users", Users.class);
   public static final Endpoint<Roles, Users.Token> USER_ADD =

@@ -6,12 +6,13 @@ import io.anabranch.api.BranchList;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
+import io.anabranch.api.Recordings;
 import io.anabranch.bench.workload.Database;
 import io.anabranch.cli.migrations.HistoryCopy;
-import io.anabranch.cli.migrations.Reverts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Bring production's history of migrations up to date with a merged branch's, so that they do not run again.",
       "It logs in to both as you, so it needs the roles application and developer. It can be repeated."
-          + " Exits 3 if the branch has unmerged edits, or a revert or a reset has made its history unsure."
+          + " Exits 3 if the branch has unmerged edits, or a revert, a rollback or a reset has made its history unsure."
     })
 final class RecordMigrationsCommand extends Subcommand implements Runnable {
   record Recorded(String branch, List<String> tables, List<String> statements, boolean applied) {}
@@ -52,10 +53,17 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       HistoryCopy.Plan plan = copy.plan(diff);
       // A migration may have begun on the branch while its history was read.
       requireMerged(client);
-      requireNoReset(client, plan);
-      requireNoRevert(client, plan);
+      MergeStatus merge = listing(client).merge() == null ? null : client.mergeStatus(branch);
+      if (merge != null) {
+        requireNoReset(merge, plan);
+      }
+      requireSure(client.recordings(branch), plan);
       if (!dryRun) {
         copy.run(plan);
+        if (merge != null) {
+          client.recorded(branch, merge.id(), plan.marks());
+        }
+        copy.removeDoubles();
       }
       tool.print(
           new Recorded(branch, plan.tables(), plan.statements(), !dryRun),
@@ -82,11 +90,8 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     return diff;
   }
 
-  private void requireNoReset(ApiClient client, HistoryCopy.Plan plan) {
-    if (listing(client).merge() == null) {
-      return;
-    }
-    List<String> lost = new ArrayList<>(client.mergeStatus(branch).lostHistory());
+  private void requireNoReset(MergeStatus merge, HistoryCopy.Plan plan) {
+    List<String> lost = new ArrayList<>(merge.lostHistory());
     lost.retainAll(plan.tables());
     if (!lost.isEmpty()) {
       throw new ApiException(
@@ -97,21 +102,34 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
   }
 
   /** Nothing tells which rows of a history go with which merge, so a person has to choose. */
-  private void requireNoRevert(ApiClient client, HistoryCopy.Plan plan) {
-    if (plan.statements().isEmpty()) {
-      return;
+  private void requireSure(Recordings past, HistoryCopy.Plan plan) {
+    Recordings.Reverted reverted = past.reverted();
+    if (reverted != null && !plan.statements().isEmpty()) {
+      throw unsure(
+          "merge %d of %s was reverted, so the history of %s may list migrations that production lacks"
+              .formatted(reverted.id(), reverted.branch(), branch),
+          plan);
     }
-    Reverts.affecting(listing(client), client.merges())
-        .ifPresent(reverted -> {
-          throw new ApiException(
-              Problem.Kind.REFUSED,
-              "merge %d of %s was reverted, so the history of %s may list migrations that production lacks. Run on production those of these statements that still hold:\n%s;"
-                  .formatted(
-                      reverted.id(),
-                      reverted.branch(),
-                      branch,
-                      String.join(";\n", plan.statements())));
-        });
+    if (!Collections.disjoint(past.marks(), plan.marks())) {
+      throw unsure(
+          "the history of %s was recorded before, and production has undone some of that since"
+              .formatted(branch),
+          plan);
+    }
+    // A branch that ran a migration and undid it hides that row when it comes from another branch.
+    if (!Collections.disjoint(past.othersRows(), plan.ownRows())) {
+      throw unsure(
+          "the history of %s undoes what another branch has recorded since it was created"
+              .formatted(branch),
+          plan);
+    }
+  }
+
+  private static ApiException unsure(String reason, HistoryCopy.Plan plan) {
+    return new ApiException(
+        Problem.Kind.REFUSED,
+        "%s. Run on production those of these statements that still hold:\n%s;"
+            .formatted(reason, String.join(";\n", plan.statements())));
   }
 
   private BranchList.Entry listing(ApiClient client) {

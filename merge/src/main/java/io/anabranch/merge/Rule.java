@@ -24,7 +24,7 @@ sealed interface Rule {
 
   Rule map(UnaryOperator<Expr> change);
 
-  /** Returns the rule without its id and name, for comparing. */
+  /** Returns the rule without its id and name, or the limit that its release set, for comparing. */
   Rule definition();
 
   /** Returns whether it is part of its table's definition, and not a statement of its own. */
@@ -77,7 +77,7 @@ sealed interface Rule {
           new Index(
               new IndexId(0),
               "",
-              index.parts(),
+              index.parts().stream().map(Index.Part::withoutLimit).toList(),
               index.predicate(),
               index.unique(),
               index.constraint(),

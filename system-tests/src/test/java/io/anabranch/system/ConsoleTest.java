@@ -209,6 +209,23 @@ class ConsoleTest {
   }
 
   @Test
+  void anEarlierMergeIsRevertedFromTheListOfMerges() throws Exception {
+    try (var _ = tableUnderWrites("twice")) {
+      cluster.execute("twice", "ALTER TABLE twice_too DROP spare");
+      long earlier = cluster.merge("twice").get("id").asLong();
+      cluster.execute("twice", "ALTER TABLE twice ADD extra int");
+      long later = cluster.merge("twice").get("id").asLong();
+      browser.click("Merges");
+      browser.click("Revert " + earlier);
+      browser.see("dialog", "DROP COLUMN spare");
+      browser.click("Confirm");
+      await().atMost(Duration.ofMinutes(2)).until(() -> revertible("twice").size() == 1);
+      assertThat(revertible("twice")).containsExactly(later);
+      assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT spare FROM twice_too")).isEmpty();
+    }
+  }
+
+  @Test
   void aQuestionLeftOpenAppliesSwapsOrCancelsNoNewerMerge() throws Exception {
     try (var _ = tableUnderWrites("pushed")) {
       cluster.execute("pushed", "ALTER TABLE pushed ADD harmless int");

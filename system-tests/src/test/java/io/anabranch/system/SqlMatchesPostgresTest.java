@@ -118,6 +118,17 @@ class SqlMatchesPostgresTest {
             .toList());
   }
 
+  /** A call that is made once too often or too seldom changes how many values are equal. */
+  @Test
+  void randomVolatileCallsAreMadeAsOftenAsInPostgres() throws SQLException {
+    var random = new RandomDraws(Integer.getInteger("anabranch.seed", 1));
+    compare(
+        Stream.concat(
+                RandomDraws.SET_UP.stream(),
+                Stream.generate(random::next).limit(600).flatMap(List::stream))
+            .toList());
+  }
+
   private static void compare(List<String> statements) throws SQLException {
     List<String> differences = new ArrayList<>();
     try (Connection ours = cluster.connect(TestCluster.PRODUCTION);

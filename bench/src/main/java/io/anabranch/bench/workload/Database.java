@@ -5,6 +5,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -52,6 +53,7 @@ public final class Database {
     Matcher parts = URL.matcher(url);
     Preconditions.checkArgument(parts.matches(), "not a postgresql:// URL with credentials");
     List<String> hosts = new ArrayList<>(gateways.isEmpty() ? List.of(parts.group(3)) : gateways);
+    hosts.replaceAll(Database::asInCertificates);
     Collections.shuffle(hosts);
     List<String> urls = new ArrayList<>();
     while (urls.size() < hosts.size()) {
@@ -62,6 +64,16 @@ public final class Database {
         urls,
         URLDecoder.decode(parts.group(1), StandardCharsets.UTF_8),
         URLDecoder.decode(parts.group(2), StandardCharsets.UTF_8));
+  }
+
+  /** The driver compares an IPv6 address with a certificate's as text, with no zeros left out. */
+  private static String asInCertificates(String hostAndPort) {
+    int end = hostAndPort.indexOf(']');
+    return hostAndPort.startsWith("[") && end > 0
+        ? "["
+            + InetAddress.ofLiteral(hostAndPort.substring(1, end)).getHostAddress()
+            + hostAndPort.substring(end)
+        : hostAndPort;
   }
 
   /** Returns a URL that checks the server's certificate against an authority, if it has TLS. */

@@ -7,6 +7,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Switch;
@@ -165,6 +166,12 @@ final class RevertDriver implements SwitchDriver.Owner {
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     audit(draft);
+    if (command instanceof Task.RevertMerge) {
+      CatalogState state = draft.state();
+      draft.put(
+          MigrationHistory.reverting(
+              state, state.merge(command.mergeId()), change.plan().change()));
+    }
     Keeping.close(draft, command.mergeId(), task.user());
     Keeping.swapped(draft, change.plan().change());
     if (command instanceof Task.RevertMerge) {

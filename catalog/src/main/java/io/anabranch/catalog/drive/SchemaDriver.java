@@ -11,6 +11,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
@@ -134,26 +135,22 @@ final class SchemaDriver implements SwitchDriver.Owner {
   void reset() {
     run(() -> {
       Branch.Definition now = term.state().branch(database).definition();
-      if (!now.edits().isEmpty()) {
-        noteHistory();
-      }
+      noteHistory();
       plan(
           SwitchPlan.reset(now.version(), new SwitchPlan.Anchor(now.baseVersion(), now.edits())),
           List.of());
     });
   }
 
-  /** A reset keeps a migration's edits and discards its record, which the merge must tell of. */
+  /** A reset keeps what a migration did to the schema, and discards its record. */
   private void noteHistory() {
     List<String> tables =
         Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet().stream()
             .filter(MigrationTables::isKnown)
             .toList();
     if (!tables.isEmpty()) {
-      term.update(draft -> {
-        Branch branch = draft.state().branch(database);
-        draft.put(branch.with(branch.definition().withResetHistory(tables)));
-      });
+      term.update(
+          draft -> MigrationHistory.discarding(draft, draft.state().branch(database), tables));
     }
   }
 

@@ -52,6 +52,9 @@ public final class ApiService {
       addBranches(routes, new BranchCommands(leader), new BranchReports(leader));
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
       addReverts(routes, new RevertCommands(leader), new BranchCommands(leader));
+      var recordings = new RecordingCommands(term);
+      routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
+      routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
       addAccounts(routes, new Accounts(leader));
     }
 

@@ -150,6 +150,7 @@ final class MergeCommands {
                           new Merge.Signatures(new Act(caller.name(), draft.now()), null, null),
                           Merge.Standing.REQUESTED,
                           null,
+                          null,
                           null)));
           draft.put(merge);
           if (open.filter(

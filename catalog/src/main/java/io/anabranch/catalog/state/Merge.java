@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Recordings;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param revision of the branch's definition
  * @param scope what its request or its approval showed; null if an older version opened it, or its
  *     request was refused
+ * @param migrated null if there is nothing to say
  */
 public record Merge(
     long id,
@@ -31,7 +33,8 @@ public record Merge(
     Signatures signatures,
     Standing standing,
     @Nullable Review reviewed,
-    @Nullable Scope scope) {
+    @Nullable Scope scope,
+    @Nullable Migrations migrated) {
   /** A merge that reads no rows and takes longer has waited for a person, a merge or a node. */
   private static final Duration LONGEST_WITHOUT_A_WAIT = Duration.ofSeconds(5);
 
@@ -84,6 +87,24 @@ public record Merge(
         new Standing(State.REQUESTED, false, SwitchReport.NONE, null, null);
   }
 
+  /**
+   * What became of the migrations that a merge may have carried.
+   *
+   * @param recorded what was recorded from its branch up to this merge; null if the latest
+   *     recording was not of this one
+   * @param under the older branches that had taken its schema for their base when it was reverted
+   */
+  public record Migrations(@Nullable List<Recordings.Mark> recorded, List<DatabaseId> under) {}
+
+  public Migrations migrations() {
+    return migrated == null ? new Migrations(null, List.of()) : migrated;
+  }
+
+  public Merge with(Migrations next) {
+    return new Merge(
+        id, branch, branchName, revision, proposal, signatures, standing, reviewed, scope, next);
+  }
+
   public Review review() {
     return reviewed == null ? Review.NONE : reviewed;
   }
@@ -128,16 +149,18 @@ public record Merge(
   }
 
   public Merge with(Proposal next) {
-    return new Merge(id, branch, branchName, revision, next, signatures, standing, reviewed, scope);
+    return new Merge(
+        id, branch, branchName, revision, next, signatures, standing, reviewed, scope, migrated);
   }
 
   public Merge with(Review next) {
-    return new Merge(id, branch, branchName, revision, proposal, signatures, standing, next, scope);
+    return new Merge(
+        id, branch, branchName, revision, proposal, signatures, standing, next, scope, migrated);
   }
 
   public Merge with(Scope next) {
     return new Merge(
-        id, branch, branchName, revision, proposal, signatures, standing, reviewed, next);
+        id, branch, branchName, revision, proposal, signatures, standing, reviewed, next, migrated);
   }
 
   public Merge builtIn(double seconds) {
@@ -210,10 +233,12 @@ public record Merge(
   }
 
   private Merge with(Signatures next) {
-    return new Merge(id, branch, branchName, revision, proposal, next, standing, reviewed, scope);
+    return new Merge(
+        id, branch, branchName, revision, proposal, next, standing, reviewed, scope, migrated);
   }
 
   private Merge with(Standing next) {
-    return new Merge(id, branch, branchName, revision, proposal, signatures, next, reviewed, scope);
+    return new Merge(
+        id, branch, branchName, revision, proposal, signatures, next, reviewed, scope, migrated);
   }
 }

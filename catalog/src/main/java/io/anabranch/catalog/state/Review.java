@@ -32,6 +32,13 @@ public record Review(Set<Waiver> waived, List<String> repeats, @Nullable Rows ro
       @Nullable List<String> lostHistory) {
     public static final Rows NONE = new Rows(List.of(), List.of(), 0, List.of(), null);
 
+    /** Returns what is left after a reset that discarded own rows of these history tables. */
+    public Rows withLostHistory(List<String> tables) {
+      List<MergeStatus.OwnRows> others =
+          own.stream().filter(rows -> !tables.contains(rows.table())).toList();
+      return new Rows(others, backfills, misfitCount, misfits, tables);
+    }
+
     public List<String> tablesWithLostHistory() {
       return lostHistory == null ? List.of() : lostHistory;
     }

@@ -4,6 +4,8 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Problem;
+import io.anabranch.api.Recordings.Mark;
+import io.anabranch.cli.migrations.HistoryTable.Step;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings production's history of migrations up to date with a merged branch's, as an SQL client.
@@ -22,13 +25,22 @@ public final class HistoryCopy {
   /** An advisory lock, so that two runs cannot both insert a row that neither found. */
   private static final long LOCK = 0x616e_6162_6869_7374L;
 
-  /** The tables that were compared, and the statements that make production's equal. */
-  public record Plan(List<String> tables, List<String> statements) {}
+  private static final String KNEX = "knex_migrations";
+  private static final String KNEX_LOCK = "knex_migrations_lock";
+
+  /**
+   * The tables that were compared, and the statements that make production's equal.
+   *
+   * @param ownRows the rows that it changes, which no other branch is expected to have recorded
+   */
+  public record Plan(
+      List<String> tables, List<String> statements, List<Mark> marks, List<Long> ownRows) {}
 
   private final Connection production;
   private final Connection branch;
   private final Runnable catchUp;
   private final Map<String, HistoryTable> tables;
+  private final @Nullable HistoryTable knexLock;
 
   /**
    * Finds the tables of the usual tools, and those that are named.
@@ -40,7 +52,11 @@ public final class HistoryCopy {
     this.production = production;
     this.branch = branch;
     this.catchUp = catchUp;
-    this.tables = tables(named);
+    Map<String, String> present = schemaByTable(production);
+    present.entrySet().retainAll(schemaByTable(branch).entrySet());
+    this.tables = tables(present, named);
+    String schema = present.get(KNEX_LOCK);
+    this.knexLock = schema == null ? null : HistoryTable.describe(production, schema, KNEX_LOCK);
   }
 
   /**
@@ -52,15 +68,41 @@ public final class HistoryCopy {
   public Plan plan(Diff diff) throws SQLException {
     lock();
     Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
-    List<String> statements = new ArrayList<>();
+    List<Step> steps = new ArrayList<>();
     for (var entry : tables.entrySet()) {
       HistoryTable table = entry.getValue();
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
       List<HistoryTable.Row> seen = table.read(branch);
-      statements.addAll(
-          table.statements(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen)));
+      steps.addAll(
+          table.steps(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen)));
     }
-    return new Plan(List.copyOf(tables.keySet()), statements);
+    if (knexLock != null && needsKnexLock(recorded, steps, knexLock)) {
+      steps.add(
+          new Step(
+              "INSERT INTO " + knexLock.prefix() + KNEX_LOCK + " (is_locked) VALUES (0)", null));
+    }
+    return new Plan(
+        List.copyOf(tables.keySet()),
+        steps.stream().map(Step::sql).toList(),
+        steps.stream().map(Step::mark).filter(Objects::nonNull).toList(),
+        steps.stream()
+            .filter(step -> !step.supersedes())
+            .map(Step::mark)
+            .filter(Objects::nonNull)
+            .map(Mark::row)
+            .toList());
+  }
+
+  /**
+   * Knex inserts a row to lock wherever it finds none, and takes a table with two for locked. If
+   * production has the row from the start, no branch makes its own and gets production's on top.
+   */
+  private boolean needsKnexLock(
+      Map<String, List<HistoryTable.Row>> recorded, List<Step> steps, HistoryTable lock)
+      throws SQLException {
+    return !steps.isEmpty()
+        && List.of().equals(recorded.get(KNEX))
+        && lock.read(production).isEmpty();
   }
 
   private static boolean isFed(String table, Diff diff) {
@@ -69,16 +111,24 @@ public final class HistoryCopy {
         .noneMatch(sides -> sides.base().isEmpty() || sides.production().isEmpty());
   }
 
-  /**
-   * Commits all of the statements, or none. Production's copies then reach the branch, where they
-   * take the place of its own rows, so that a tool finds each migration once there too.
-   */
+  /** Commits all of the statements, or none. */
   public void run(Plan plan) throws SQLException {
     execute(production, plan.statements());
     production.commit();
+  }
+
+  /**
+   * Lets production's copies take the place of the branch's own rows, so that a tool finds each
+   * migration once there too.
+   */
+  public void removeDoubles() throws SQLException {
 
     lock();
+    List<HistoryTable.Row> lockRows = knexLock == null ? List.of() : knexLock.read(production);
     Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
+    if (knexLock != null) {
+      execute(branch, knexLock.doubles(lockRows, knexLock.read(branch)));
+    }
     for (var entry : tables.entrySet()) {
       HistoryTable table = entry.getValue();
       execute(
@@ -113,9 +163,8 @@ public final class HistoryCopy {
     }
   }
 
-  private Map<String, HistoryTable> tables(List<String> named) throws SQLException {
-    Map<String, String> present = schemaByTable(production);
-    present.entrySet().retainAll(schemaByTable(branch).entrySet());
+  private Map<String, HistoryTable> tables(Map<String, String> present, List<String> named)
+      throws SQLException {
     for (String name : named) {
       if (!present.containsKey(name)) {
         throw new ApiException(

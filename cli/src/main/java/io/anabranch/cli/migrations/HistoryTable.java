@@ -3,13 +3,17 @@ package io.anabranch.cli.migrations;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.hash.Hashing;
 import io.anabranch.api.ApiException;
+import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
+import io.anabranch.api.Recordings.Mark;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table in which a migration tool lists what it has run. Names and values are held as SQL text,
@@ -42,6 +49,7 @@ record HistoryTable(
   /** Flyway numbers its rows itself, so two branches give their migrations the same rank. */
   private static final String RANK = "\"installed_rank\"";
 
+  private static final String BATCH = "\"batch\"";
   private static final String SCRIPT = "\"script\"";
 
   private static final String ALEMBIC = "\"alembic_version\"";
@@ -72,6 +80,17 @@ record HistoryTable(
       Map<String, String> changed = new HashMap<>(values);
       changed.put(column, value);
       return new Row(changed);
+    }
+  }
+
+  /**
+   * A statement for production. One that changes a row has a mark, by which it is known again.
+   *
+   * @param supersedes whether it deletes the version of a tool that keeps only the present one
+   */
+  record Step(String sql, @Nullable Mark mark, boolean supersedes) {
+    Step(String sql, @Nullable Mark mark) {
+      this(sql, mark, false);
     }
   }
 
@@ -133,6 +152,14 @@ record HistoryTable(
         }
         found.add(new Row(values));
       }
+      // The only warning of such a query is for misfits, which would pass for deleted rows.
+      if (query.getWarnings() != null) {
+        throw new ApiException(
+            Problem.Kind.REFUSED,
+            "rows of production's "
+                + name
+                + " do not fit the branch's schema, so its history is incomplete; rebase the branch");
+      }
     }
     if (found.size() > MOST_ROWS) {
       throw new ApiException(
@@ -178,11 +205,11 @@ record HistoryTable(
    *
    * @param seen the branch's rows, which include all of production's except where it wrote
    */
-  List<String> statements(List<Row> production, List<Row> seen) {
+  List<Step> steps(List<Row> production, List<Row> seen) {
     List<Row> branch = current(production, seen);
     boolean ranked = isRanked();
     Set<List<String>> keysOnBranch = keys(branch);
-    List<String> statements = new ArrayList<>();
+    List<Step> steps = new ArrayList<>();
     Map<List<String>, Row> byKey = new HashMap<>();
     Set<List<String>> listed = new HashSet<>();
     for (Row row : production) {
@@ -190,26 +217,60 @@ record HistoryTable(
         byKey.put(row.of(key), row);
         listed.add(MigrationNames.of(this, row));
       } else {
-        statements.add(delete(row));
+        steps.add(
+            new Step(
+                delete(row),
+                mark(row, List.of()),
+                name.equals(ALEMBIC) || columns.equals(GOLANG_MIGRATE_LAYOUT)));
       }
     }
     long rank = ranked && !production.isEmpty() ? production.getLast().number(RANK) : 0;
-    List<String> inserts = new ArrayList<>();
+    List<Step> inserts = new ArrayList<>();
+    UnaryOperator<Row> rebatched = batchesAfter(byKey.values());
     for (Row row : branch) {
       Row present = byKey.get(row.of(key));
       if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
         if (!present.of(content()).equals(row.of(content()))) {
-          statements.add(update(present, row));
+          steps.add(new Step(update(present, row), mark(row, row.of(content()))));
         }
       } else if (listed.add(MigrationNames.of(this, row))) {
-        inserts.add(insert(ranked ? row.with(RANK, "'" + ++rank + "'") : row));
+        String sql = insert(ranked ? row.with(RANK, "'" + ++rank + "'") : rebatched.apply(row));
+        inserts.add(new Step(sql, mark(row, row.of(content()))));
       }
     }
     if (!inserts.isEmpty() && !byKey.isEmpty()) {
-      serial.forEach(column -> statements.add(numberFromTheTop(column)));
+      serial.forEach(column -> steps.add(new Step(numberFromTheTop(column), null)));
     }
-    statements.addAll(inserts);
-    return statements;
+    steps.addAll(inserts);
+    return steps;
+  }
+
+  /**
+   * Knex, Laravel and others number each run, and roll back the highest. Returns what gives each of
+   * the branch's runs a number above all that production lists.
+   */
+  private UnaryOperator<Row> batchesAfter(Collection<Row> listed) {
+    if (!columns.contains(BATCH) || !serial.containsAll(key)) {
+      return row -> row;
+    }
+    Predicate<Row> numbered = row -> row.get(BATCH).matches("'\\d{1,9}'");
+    long last =
+        listed.stream().filter(numbered).mapToLong(row -> row.number(BATCH)).max().orElse(0);
+    Map<String, Long> runs = new HashMap<>();
+    return row ->
+        numbered.test(row)
+            ? row.with(
+                BATCH,
+                "'" + runs.computeIfAbsent(row.get(BATCH), _ -> last + runs.size() + 1) + "'")
+            : row;
+  }
+
+  private Mark mark(Row row, List<String> content) {
+    return new Mark(hash(List.of(name, MigrationNames.of(this, row))), hash(content));
+  }
+
+  private static long hash(List<?> values) {
+    return Hashing.sha256().hashUnencodedChars(Json.write(values)).asLong();
   }
 
   /**

@@ -3,7 +3,6 @@ package io.anabranch.gateway.copy;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.RowBatch;
-import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.Result;
@@ -101,7 +100,7 @@ final class Delivery implements AutoCloseable {
       }
       earlier.add(last);
       last = null;
-      if (earlier.bytes() > Limits.COPY_DISK_BYTES) {
+      if (earlier.crowdsTheDisk()) {
         close();
       }
     } catch (IOException e) {

@@ -9,6 +9,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,12 +23,14 @@ final class SentBatches implements AutoCloseable {
   private final RowBatch.Target target;
   private final int shardCount;
   private final FileChannel file;
+  private final FileStore disk;
   private long batches;
   private long bytes;
 
   SentBatches(Path folder, RowBatch.Target target, int shardCount) throws IOException {
     this.target = target;
     this.shardCount = shardCount;
+    this.disk = Files.getFileStore(folder);
     // The file is unlinked as it is opened, so not even a crash leaves it behind.
     this.file =
         FileChannel.open(
@@ -37,8 +40,9 @@ final class SentBatches implements AutoCloseable {
             StandardOpenOption.DELETE_ON_CLOSE);
   }
 
-  long bytes() {
-    return bytes;
+  /** Returns whether it takes over a quarter of what the disk would have free without it. */
+  boolean crowdsTheDisk() throws IOException {
+    return bytes > disk.getUsableSpace() / 3;
   }
 
   void add(RowBatch batch) throws IOException {

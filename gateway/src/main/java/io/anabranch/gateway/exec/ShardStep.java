@@ -3,6 +3,7 @@ package io.anabranch.gateway.exec;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.ReadPoint;
@@ -94,6 +95,14 @@ public final class ShardStep {
   public Result runOnFound(Execution execution, int shard, Bytes key) {
     Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
     return run(execution, Map.of(shard, arguments(execution).withKeys(List.of(key)).begun(found)));
+  }
+
+  /** Returns the shard of the row that has these values in its primary key. */
+  public static int shardOfKey(Execution execution, Table table, List<Object> key) {
+    return Sharding.shardOf(
+        table.column(table.shardKey()).type(),
+        key.get(table.primaryKey().columns().indexOf(table.shardKey())),
+        table.shardsUsed(execution.shardCount()));
   }
 
   /** Returns the rows of all shards, each of which gives its own in this order. */

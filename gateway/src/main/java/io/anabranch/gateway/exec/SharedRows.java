@@ -20,6 +20,7 @@ public final class SharedRows implements AutoCloseable {
   private long heldBytes;
   private boolean exhausted;
   private @Nullable SpillFile rest;
+  private @Nullable RuntimeException failure;
 
   public SharedRows(Execution execution, List<Type> types, RowSource source) {
     this.execution = execution;
@@ -52,7 +53,20 @@ public final class SharedRows implements AutoCloseable {
     source.close();
   }
 
+  /** The source has gone past a row that failed, so each reader must meet the same failure. */
   private boolean holdAnother() {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      return computeAnother();
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private boolean computeAnother() {
     List<Object> row = exhausted ? null : source.next();
     if (row == null) {
       exhausted = true;

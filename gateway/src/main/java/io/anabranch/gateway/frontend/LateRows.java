@@ -32,6 +32,7 @@ final class LateRows implements RowSource {
   static boolean mayComeFrom(Statement statement, Planned plan) {
     return statement instanceof Query query
         && plan.usesTables()
+        && plan.effect() == Planned.Effect.READS
         && !(query.from() instanceof Query.FromTable
             && query.with().isEmpty()
             && query.unions().isEmpty()

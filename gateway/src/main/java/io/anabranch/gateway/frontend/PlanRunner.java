@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.LockedRows;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
@@ -149,7 +150,10 @@ final class PlanRunner {
       }
       // Whatever can fail must fail before the commit, and the commit before any row is sent. A
       // query locks all its rows before it sends one, since it may have to start again for any.
-      if (plan.effect() == Planned.Effect.LOCKS || (alone && reshaped && plan.writes())) {
+      if (plan.effect() == Planned.Effect.LOCKS) {
+        rows =
+            LockedRows.take(execution, rows, ResultColumn.types(Objects.requireNonNull(columns)));
+      } else if (alone && reshaped && plan.writes()) {
         rows =
             Sorter.sort(
                 execution,

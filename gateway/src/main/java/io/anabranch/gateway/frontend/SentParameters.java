@@ -171,7 +171,8 @@ final class SentParameters {
     if (raw == null) {
       return null;
     }
-    if (!binary && !described) {
+    // Read as the old type, 02134 would be compared with a text as 2134.
+    if (!binary && (!described || wanted.isText())) {
       return parse(wanted, raw);
     }
     Type sent = sentTypes.get(parameter).element();

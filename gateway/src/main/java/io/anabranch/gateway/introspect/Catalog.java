@@ -13,9 +13,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.print.SqlPrinter;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import io.anabranch.sql.syntax.RelationName;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -160,29 +158,19 @@ final class Catalog {
     return sequenceNames.get().get(column.id());
   }
 
-  /**
-   * As in PostgreSQL, the older of two counters keeps the plain name, and the other gets a number.
-   */
   private Map<ColumnId, String> nameSequences() {
-    Set<String> taken =
+    Set<RelationName> taken =
         Stream.concat(tables().stream().map(Rel::of), keys().stream().map(Rel::of))
-            .map(Rel::printedName)
-            .collect(Collectors.toCollection(HashSet::new));
-    Map<ColumnId, String> names = new HashMap<>();
-    tables().stream()
-        .flatMap(table ->
-            table.columns().stream()
-                .filter(column -> column.identity() != null)
-                .map(column -> Map.entry(table, column)))
-        .sorted(Comparator.comparingLong(counted -> counted.getValue().id().value()))
-        .forEachOrdered(counted ->
-            names.put(
-                counted.getValue().id(),
-                DefaultNames.sequence(
-                    counted.getKey().name(),
-                    counted.getValue().name(),
-                    name -> !taken.add(SqlPrinter.nameBeside(counted.getKey(), name)))));
-    return names;
+            .map(relation -> new RelationName(relation.table().namespace(), relation.name()))
+            .collect(Collectors.toSet());
+    return DefaultNames.sequences(
+        tables().stream()
+            .flatMap(table ->
+                table.columns().stream()
+                    .filter(column -> column.identity() != null)
+                    .map(column ->
+                        new DefaultNames.Counter(table.namespace(), table.name(), column))),
+        taken::contains);
   }
 
   Schema schema() {

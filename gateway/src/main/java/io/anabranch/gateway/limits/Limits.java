@@ -28,9 +28,6 @@ public final class Limits {
   /** What one sort may spill. */
   public static final long SORT_DISK_BYTES = 16L << 30;
 
-  /** What a COPY keeps on disk, so that it can start over after a crash of a shard. */
-  public static final long COPY_DISK_BYTES = 2L << 30;
-
   /** What one statement may hold for groups, distinct values or returned rows. */
   public static final long STATEMENT_MEMORY_BYTES = 256L << 20;
 

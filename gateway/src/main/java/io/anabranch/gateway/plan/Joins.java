@@ -40,6 +40,9 @@ final class Joins {
   private final Names names;
   private final List<Item> items = new ArrayList<>();
 
+  /** Whether the last item stands for the select list's functions, which come after WHERE. */
+  private boolean multiplied;
+
   Joins(Names names) {
     this.names = names;
     add(
@@ -64,6 +67,7 @@ final class Joins {
 
   /** Makes the functions in the select list multiply the rows, as ones in FROM would. */
   void multiplyBy(List<Term.Call> calls) {
+    multiplied = true;
     add(SetFunctions.planAsValues(calls, names), "", true, false, List.of());
     for (int i = 0; i < calls.size(); i++) {
       names.supply(calls.get(i), items.getLast().registers().get(i));
@@ -77,7 +81,7 @@ final class Joins {
       // A condition that may give another answer each time is tested once for each whole row.
       Item last =
           names.planning.slots.isVolatile(bound)
-              ? items.getLast()
+              ? items.get(items.size() - (multiplied ? 2 : 1))
               : items.get(Math.max(0, names.rangesRead.length() - 1));
       (last.optional() ? last.conditionsAfter() : last.conditions()).add(bound);
     }

@@ -62,6 +62,14 @@ final class Names implements Scope {
     return new Names(planning, this);
   }
 
+  /** Binds a clause that is evaluated before the terms which {@link #supply} was given. */
+  void withoutSupplied(Runnable binding) {
+    Map<Term, Expr> supplied = Map.copyOf(boundTerms);
+    boundTerms.clear();
+    binding.run();
+    boundTerms.putAll(supplied);
+  }
+
   Binder binder() {
     return planning.binder(this);
   }

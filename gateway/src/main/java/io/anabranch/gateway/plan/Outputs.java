@@ -6,14 +6,17 @@ import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** A select list or a RETURNING list, followed by any sort keys that are not in it. */
@@ -28,7 +31,21 @@ final class Outputs {
    * place.
    */
   Outputs(List<Query.Output> outputs, Names names, Binder binder, List<Type> hints) {
+    this(outputs, names, binder, hints, () -> {});
+  }
+
+  /**
+   * A parameter takes its type from the first mention that gives it one, so the order of binding
+   * must be PostgreSQL's: the list, then the later clauses, and then the list's bare parameters.
+   */
+  Outputs(
+      List<Query.Output> outputs,
+      Names names,
+      Binder binder,
+      List<Type> hints,
+      Runnable laterClauses) {
     this.binder = binder;
+    Map<Integer, Term> bareParameters = new TreeMap<>();
     for (int item = 0; item < outputs.size(); item++) {
       Query.Output output = outputs.get(item);
       Term term =
@@ -42,10 +59,11 @@ final class Outputs {
         }
         continue;
       }
+      if (term instanceof Term.Parameter && isUntyped(term, binder)) {
+        bareParameters.put(values.size(), term);
+      }
       Expr value =
-          isUntyped(term, binder) && values.size() < hints.size()
-              ? binder.bindAs(term, hints.get(values.size()).unlimited(), "SELECT")
-              : binder.bind(term);
+          bareParameters.containsKey(values.size()) ? Exprs.NULL : bind(term, values.size(), hints);
       ResultColumn.Origin origin =
           term instanceof Term.Name name
               ? names.find(name).map(attribute -> attribute.column().origin()).orElse(null)
@@ -57,12 +75,34 @@ final class Outputs {
               .placedAt(item));
       values.add(value);
     }
-
+    laterClauses.run();
+    bareParameters.forEach((position, term) -> bindParameter(term, position, hints));
     if (columns.size() > Limits.RESULT_COLUMNS) {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS,
           "target lists can have at most " + Limits.RESULT_COLUMNS + " entries");
     }
+  }
+
+  private Expr bind(Term term, int position, List<Type> hints) {
+    return isUntyped(term, binder) && position < hints.size()
+        ? binder.bindAs(term, hints.get(position).unlimited(), "SELECT")
+        : binder.bind(term);
+  }
+
+  /** A value that another mention has read as a date must not be stored as a timestamp. */
+  private void bindParameter(Term term, int position, List<Type> hints) {
+    Expr value = bind(term, position, hints);
+    Type type = value.type();
+    Type wanted = position < hints.size() ? hints.get(position) : type;
+    if (type.kind() != wanted.kind()
+        && !(type.isText() && wanted.isText())
+        && !(type.isInteger() && wanted.isInteger())) {
+      throw Parameters.inconsistent(((Term.Parameter) term).index());
+    }
+    ResultColumn column = columns.get(position);
+    values.set(position, value);
+    columns.set(position, new ResultColumn(column.name(), type, null, null, column.place()));
   }
 
   /** Returns whether a term takes its type from its place. A parameter may have one already. */

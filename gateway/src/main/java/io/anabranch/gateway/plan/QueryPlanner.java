@@ -3,11 +3,13 @@ package io.anabranch.gateway.plan;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.LockedRows;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
@@ -16,6 +18,7 @@ import io.anabranch.sql.syntax.Term;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ final class QueryPlanner {
   private final Query query;
   private final Names names;
   private final List<Type> hints;
+  private @Nullable Expr filter;
+  private @Nullable Expr having;
 
   private QueryPlanner(Query query, Names names, List<Type> hints) {
     this.query = query;
@@ -67,12 +72,8 @@ final class QueryPlanner {
   private QueryPlan select() {
     Table table = userTable();
     Joins joins = table == null ? joins() : null;
-    Expr filter =
-        table == null || query.where() == null
-            ? null
-            : names.binder().condition(query.where(), "WHERE");
-    Relation input =
-        joins == null ? _ -> RowSource.EMPTY : RowNumbers.plan(windows(), names, joins);
+    Supplier<Relation> input =
+        joins == null ? () -> _ -> RowSource.EMPTY : RowNumbers.plan(windows(), names, joins);
     boolean grouped = isGrouped();
 
     if (query.locking() != null
@@ -86,7 +87,8 @@ final class QueryPlanner {
     Grouping grouping = new Grouping(names);
     query.groupBy().forEach(this::bindOnce);
     Binder binder = grouped ? names.planning.binder(grouping) : names.binder();
-    Outputs outputs = new Outputs(query.outputs(), names, binder, hints);
+    Outputs outputs =
+        new Outputs(query.outputs(), names, binder, hints, () -> bindConditions(joins, binder));
     DistinctOn distinctOn =
         query.distinctOn().isEmpty() ? null : new DistinctOn(query.distinctOn(), outputs);
     RowOrder written = outputs.order(query.orderBy());
@@ -110,7 +112,10 @@ final class QueryPlanner {
               ? outer.narrow(filter, outputs, names.planning)
               : filter;
       return result.apply(
-          RowValues.plan(names, table, narrowed, outputs.values, order, paging, query.locking()));
+          query.locking() != null && names.isOutermost()
+              ? lockedWithKeys(table, narrowed, outputs.values, order, paging)
+              : RowValues.plan(
+                  names, table, narrowed, outputs.values, order, paging, query.locking()));
     }
     // Shards find distinct rows as groups, where two equal calls would be one key.
     if (table != null
@@ -125,7 +130,7 @@ final class QueryPlanner {
     if (!grouped && table == null) {
       return result.apply(
           Relations.finish(
-              Relations.project(input, null, outputs.values),
+              Relations.project(input.get(), null, outputs.values),
               query.distinct(),
               outputs.types(),
               order,
@@ -135,20 +140,53 @@ final class QueryPlanner {
             ? query.groupBy().stream().map(term -> groupKey(term, outputs, binder)).toList()
             : outputs.values)
         .forEach(grouping::groupBy);
-    Expr having =
-        query.having() == null
-            ? null
-            : grouping.overGroups(binder.condition(query.having(), "HAVING"), table);
+    Expr ofGroups = having == null ? null : grouping.overGroups(having, table);
     List<Expr> values =
         outputs.values.stream().map(value -> grouping.overGroups(value, table)).toList();
-    Relation groups = table == null ? grouping.over(input) : grouping.overShards(table, filter);
+    Relation groups =
+        table == null ? grouping.over(input.get()) : grouping.overShards(table, filter);
     return result.apply(
         Relations.finish(
-            Relations.project(groups, having, values),
+            Relations.project(groups, ofGroups, values),
             grouped && query.distinct(),
             outputs.types(),
             order,
             paging));
+  }
+
+  private void bindConditions(@Nullable Joins joins, Binder ofGroups) {
+    Term where = query.where();
+    if (where != null) {
+      names.withoutSupplied(() -> {
+        if (joins == null) {
+          filter = names.binder().condition(where, "WHERE");
+        } else {
+          joins.where(where, "WHERE");
+        }
+      });
+    }
+    if (query.having() != null) {
+      having = ofGroups.condition(query.having(), "HAVING");
+    }
+  }
+
+  /** Also fetches each row's primary key, for {@link LockedRows}. */
+  private Relation lockedWithKeys(
+      Table table, @Nullable Expr narrowed, List<Expr> values, RowOrder order, Paging paging) {
+    List<Expr> key = table.keyColumns().stream().<Expr>map(Column::reference).toList();
+    List<Expr> fetched =
+        Stream.concat(values.stream(), key.stream().filter(part -> !values.contains(part)))
+            .toList();
+    List<Integer> positions = key.stream().map(fetched::indexOf).toList();
+    Relation rows = RowValues.plan(names, table, narrowed, fetched, order, paging, query.locking());
+    return execution -> {
+      var latest = LockedRows.LatestKey.of(execution);
+      return rows.open(execution)
+          .map(row -> {
+            latest.set(table, positions.stream().map(row::get).toList());
+            return row.subList(0, values.size());
+          });
+    };
   }
 
   private boolean isGrouped() {
@@ -193,9 +231,6 @@ final class QueryPlanner {
     }
     if (query.from() instanceof Query.Join && names.planning.tableReads > readsBefore) {
       throw Joins.refused("a user's table");
-    }
-    if (query.where() != null) {
-      joins.where(query.where(), "WHERE");
     }
     List<Term> calls = within(SetFunctions::returnsRows);
     if (!calls.isEmpty()) {

@@ -11,6 +11,7 @@ import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class RowNumbers {
   private RowNumbers() {}
 
-  static Relation plan(List<Term.Window> windows, Names names, Joins joins) {
+  /** The relation is planned when it is asked for, by when the joins have their conditions. */
+  static Supplier<Relation> plan(List<Term.Window> windows, Names names, Joins joins) {
     if (windows.isEmpty()) {
-      return joins.plan();
+      return joins::plan;
     }
     Term.Window window = windows.getFirst();
     if (windows.size() > 1 || !window.call().equals(Term.Call.of("row_number", List.of()))) {
@@ -41,9 +43,19 @@ final class RowNumbers {
         });
     Expr.Parameter number = names.planning.slots.register(Type.BIGINT);
     names.supply(window, number);
-    Relation input = joins.plan();
+    int partitionKeys = window.partitionBy().size();
+    return () -> numbered(joins.plan(), registers, values, keys, partitionKeys, number);
+  }
+
+  private static Relation numbered(
+      Relation input,
+      List<Expr.Parameter> registers,
+      List<Expr> values,
+      List<RowOrder.Key> keys,
+      int partitionKeys,
+      Expr.Parameter number) {
     List<Formula> formulas = Formula.all(values);
-    RowOrder partition = new RowOrder(keys.subList(0, window.partitionBy().size()));
+    RowOrder partition = new RowOrder(keys.subList(0, partitionKeys));
     return execution ->
         Sorter.sort(
                 execution,

@@ -11,7 +11,6 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.KeyCodec;
-import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
@@ -117,17 +116,13 @@ final class TableSelect {
                     List.of(),
                     locking));
     KeyCodec codec = KeyCodec.forKey(table.layout());
-    int shardPart = table.primaryKey().columns().indexOf(table.shardKey());
-    Type shardKeyType = table.column(table.shardKey()).type();
     planning.steps.add("Lock rows in turn");
     return (execution, _) -> {
       RowSource found = candidates.open(execution, Paging.ALL);
       return found.feeding(() -> {
         for (List<Object> candidate = found.next(); candidate != null; candidate = found.next()) {
           List<Object> key = candidate.subList(values.size(), withKey.size());
-          int shard =
-              Sharding.shardOf(
-                  shardKeyType, key.get(shardPart), table.shardsUsed(execution.shardCount()));
+          int shard = ShardStep.shardOfKey(execution, table, key);
           try (Result locked = lock.runOnFound(execution, shard, codec.encode(key))) {
             List<Object> row = locked.streams().getFirst().next();
             if (row != null) {

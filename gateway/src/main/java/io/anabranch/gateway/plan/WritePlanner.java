@@ -35,8 +35,12 @@ final class WritePlanner {
     Table table = planning.table(update.table().name());
     Names names = scope(planning, table, update.table());
     Access access = access(names, table, update.where());
-    List<Operation.Assignment> assignments = assignments(table, update.assignments(), names);
-    Outputs returning = returning(update.returning(), names);
+    List<Operation.Assignment> assignments = new ArrayList<>();
+    Outputs returning =
+        returning(
+            update.returning(),
+            names,
+            () -> assignments.addAll(assignments(table, update.assignments(), names)));
     ShardStep step =
         ShardStep.of(
             planning.schema,
@@ -117,7 +121,11 @@ final class WritePlanner {
   }
 
   static Outputs returning(List<Query.Output> written, Names names) {
-    Outputs outputs = new Outputs(written, names, names.binder(), List.of());
+    return returning(written, names, () -> {});
+  }
+
+  private static Outputs returning(List<Query.Output> written, Names names, Runnable laterClauses) {
+    Outputs outputs = new Outputs(written, names, names.binder(), List.of(), laterClauses);
     outputs.values.forEach(names.planning.slots::requireNoEffect);
     return outputs;
   }

@@ -220,6 +220,11 @@ public final class Work {
     firstVersion = Math.min(firstVersion, schemaVersion);
   }
 
+  /** Returns whether the open transaction has run a write on a table, which is not undone. */
+  public boolean hasWritten(TableId table) {
+    return transaction != null && transaction.writtenTables().contains(table);
+  }
+
   public void noteWrite() {
     wroteRows = true;
   }

@@ -19,6 +19,13 @@ public sealed interface Begun {
   @WireTag(2)
   record ByQuery(long stamp) implements Begun, InPast {}
 
+  /**
+   * Its transaction had locked its keys by this step. Its rows are those that the transaction has
+   * not written since.
+   */
+  @WireTag(4)
+  record LockedBy(int step) implements Begun {}
+
   /** It takes each shard as it finds it, and started on the first after this one's log index. */
   @WireTag(3)
   record OnLowerShards(long logIndex) implements Begun {}

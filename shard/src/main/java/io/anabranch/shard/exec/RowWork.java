@@ -8,6 +8,7 @@ import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Operation.Locking;
 import io.anabranch.protocol.sql.Operation.OnConflict;
@@ -159,6 +160,9 @@ final class RowWork {
     }
     Bytes row = table.current(key);
     if (row == null || table.writtenInThisStep(key) || !inIndexRanges(key, row)) {
+      return false;
+    }
+    if (arguments.begun() instanceof Begun.LockedBy(int step) && table.writtenAfter(step, key)) {
       return false;
     }
     if (plan.hasVolatileCondition()) {

@@ -118,12 +118,16 @@ public final class TableAccess {
   }
 
   public boolean writtenInThisStep(Bytes key) {
+    return writtenAfter(step - 1, key);
+  }
+
+  public boolean writtenAfter(int earlierStep, Bytes key) {
     WriteSet.Write own = transaction.writes().find(table, key);
     if (own != null) {
-      return own.step() == step;
+      return own.step() > earlierStep;
     }
     RowVersion earlier = staged == null ? null : staged.write(table, key);
-    return earlier != null && earlier.origin().step() == step;
+    return earlier != null && earlier.origin().step() > earlierStep;
   }
 
   /** Locks a row. One that earlier writers have released is busy until they are logged. */

@@ -26,6 +26,11 @@ public final class Parameters {
     return new Parameters(List.of());
   }
 
+  public static SqlException inconsistent(int index) {
+    return new SqlException(
+        SqlState.AMBIGUOUS_PARAMETER, "inconsistent types deduced for parameter $" + (index + 1));
+  }
+
   /** Returns every parameter's type, once the whole statement is bound. */
   public List<Type> types() {
     List<Type> known = new ArrayList<>();
@@ -65,9 +70,7 @@ public final class Parameters {
         && index < types.size()) {
       Type known = types.set(index, type);
       if (known != null && !known.equals(type)) {
-        throw new SqlException(
-            SqlState.AMBIGUOUS_PARAMETER,
-            "inconsistent types deduced for parameter $" + (index + 1));
+        throw inconsistent(index);
       }
     }
     Exprs.children(expr).forEach(this::note);

@@ -69,14 +69,16 @@ final class ColumnEdits {
             null,
             definition.identity());
     requireCountable(column);
-    requireUsualSequence(column, definition.sequence());
     table.columns.add(column);
+    requireUsualSequence(column, definition.sequence());
   }
 
   private void requireUsualSequence(Column column, Ddl.SequenceOptions options) {
-    String usual = DefaultNames.sequence(table.name, column.name(), _ -> false);
-    if (options.name() != null && !options.name().name().equals(usual)) {
-      throw SqlException.unsupported("a SEQUENCE NAME other than " + usual);
+    if (options.name() != null) {
+      String usual = schema.sequenceNames().get(column.id());
+      if (!options.name().name().equals(usual)) {
+        throw SqlException.unsupported("a SEQUENCE NAME other than " + usual);
+      }
     }
     if (options.maximum() != null && options.maximum() != column.largestCount()) {
       throw SqlException.unsupported("a MAXVALUE other than the type's");

@@ -1,12 +1,21 @@
 package io.anabranch.sql.edit;
 
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.sql.parse.Names;
+import io.anabranch.sql.syntax.RelationName;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that PostgreSQL chooses for indexes and constraints, such as {@code
@@ -15,9 +24,31 @@ import java.util.stream.Stream;
 public final class DefaultNames {
   private DefaultNames() {}
 
-  /** Returns the first free name for a serial or identity column's sequence. */
-  public static String sequence(String table, String column, Predicate<String> taken) {
-    return choose(table, List.of(column), "seq", taken);
+  /** A serial or identity column, and the schema and name of its table. */
+  public record Counter(@Nullable String namespace, String table, Column column) {}
+
+  /**
+   * Names the sequences of all of a database's counters. As in PostgreSQL, the older of two keeps
+   * the plain name and the other gets a number, as does one whose name a table or an index has.
+   */
+  public static Map<ColumnId, String> sequences(
+      Stream<Counter> counters, Predicate<RelationName> isRelation) {
+    Set<RelationName> taken = new HashSet<>();
+    Map<ColumnId, String> names = new HashMap<>();
+    counters
+        .sorted(Comparator.comparingLong(counter -> counter.column().id().value()))
+        .forEachOrdered(counter ->
+            names.put(
+                counter.column().id(),
+                choose(
+                    counter.table(),
+                    List.of(counter.column().name()),
+                    "seq",
+                    name -> {
+                      var qualified = new RelationName(counter.namespace(), name);
+                      return isRelation.test(qualified) || !taken.add(qualified);
+                    })));
+    return names;
   }
 
   static String choose(String table, List<String> columns, String label, Predicate<String> taken) {

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.syntax.RelationName;
@@ -170,6 +171,19 @@ final class SchemaDraft {
           new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists"));
     }
     return !taken;
+  }
+
+  List<DefaultNames.Counter> counters() {
+    return tables.values().stream()
+        .flatMap(table ->
+            table.columns.stream()
+                .filter(column -> column.identity() != null)
+                .map(column -> new DefaultNames.Counter(table.namespace, table.name, column)))
+        .toList();
+  }
+
+  Map<ColumnId, String> sequenceNames() {
+    return DefaultNames.sequences(counters().stream(), name -> ownerOf(name).isPresent());
   }
 
   boolean hasRelation(String name) {

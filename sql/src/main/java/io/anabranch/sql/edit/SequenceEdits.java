@@ -3,9 +3,11 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.RelationName;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -39,14 +41,11 @@ final class SequenceEdits {
   }
 
   private Optional<Column> columnOf(RelationName sequence) {
-    return schema.tables().stream()
-        .filter(table -> Objects.equals(table.namespace, sequence.namespace()))
-        .flatMap(table ->
-            table.columns.stream()
-                .filter(column -> column.identity() != null)
-                .filter(column ->
-                    DefaultNames.sequence(table.name, column.name(), _ -> false)
-                        .equals(sequence.name())))
+    Map<ColumnId, String> names = schema.sequenceNames();
+    return schema.counters().stream()
+        .filter(counter -> Objects.equals(counter.namespace(), sequence.namespace()))
+        .map(DefaultNames.Counter::column)
+        .filter(column -> sequence.name().equals(names.get(column.id())))
         .findFirst();
   }
 

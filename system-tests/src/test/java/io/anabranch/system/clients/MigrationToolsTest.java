@@ -75,7 +75,9 @@ class MigrationToolsTest {
         .containsExactly("1|" + last + "|7");
     assertThat(tool.migrate(cluster.url(branch("next")), project)).isZero();
     assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();
-
+    // What the tool has now written to production, such as a row to lock, must not upset it here.
+    api.waitForBranch("next");
+    assertThat(tool.migrate(cluster.url("next"), project)).isZero();
     List<String> described = tool.describe(cluster.url(PRODUCTION), project);
     if (!described.isEmpty()) {
       URI reference = URI.create(postgres.url());
@@ -175,6 +177,89 @@ class MigrationToolsTest {
     cluster.execute("marked", ran("note"));
     release("marked");
     assertThat(history(PRODUCTION)).containsExactly("note");
+  }
+
+  @Test
+  void whatProductionHasUndoneIsNotRecordedAgainWhereTheKeyIsTheName() throws Exception {
+    String listed = "SELECT name FROM sequelizemeta";
+    String[] up = {"ALTER TABLE invoices ADD tax int", "INSERT INTO sequelizemeta VALUES ('tax')"};
+    cluster.execute(PRODUCTION, INVOICES, "CREATE TABLE sequelizemeta (name text PRIMARY KEY)");
+    cluster.execute(branch("undone"), up);
+    cluster.execute(
+        "undone", "ALTER TABLE invoices DROP tax, ADD memo text", "DELETE FROM sequelizemeta");
+    cluster.execute(branch("up"), up);
+    release("up");
+    merge("undone");
+    assertRefused("undone", "another branch has recorded");
+    cluster.execute(branch("down"), "ALTER TABLE invoices DROP tax", "DELETE FROM sequelizemeta");
+    release("down");
+    assertRefused("up", "recorded before");
+    assertThat(cluster.query(PRODUCTION, listed)).isEmpty();
+
+    cluster.execute("down", up);
+    release("down");
+    assertThat(cluster.query(PRODUCTION, listed)).containsExactly("tax");
+  }
+
+  @Test
+  void aResetAfterTheMergeIsNoticedUnlessTheHistoryWasRecorded() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    migrate(branch("late"), "tax");
+    merge("late");
+    api.await(api.resetBranch("late"), _ -> {});
+    assertRefused("late", "discarded its history");
+
+    migrate(branch("timely"), "note");
+    release("timely");
+    api.await(api.resetBranch("timely"), _ -> {});
+    assertThat(cluster.ok("record-migrations", "timely").get("statements")).isEmpty();
+  }
+
+  @Test
+  void aRevertIsNoticedByTheBranchesThatHadTakenItsSchemaAndByNoOthers() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY, "CREATE TABLE other (id int PRIMARY KEY)");
+    for (String name : List.of("first", "rebased", "empty")) {
+      migrate(branch(name), "tax");
+    }
+    cluster.execute("rebased", "ALTER TABLE other ADD n int", ran("n"));
+    cluster.execute(branch("apart"), "ALTER TABLE other ADD m int", ran("m"));
+    merge("first");
+    cluster.ok("branch", "rebase", "rebased");
+    merge("empty");
+    cluster.ok("merge", "revert", "first");
+    merge("rebased");
+
+    assertRefused("rebased", "was reverted");
+    assertRefused("empty", "was reverted");
+    release("apart");
+    assertThat(history(PRODUCTION)).containsExactly("m");
+  }
+
+  @Test
+  void aRowOfTheHistoryThatIsAMisfitIsNotTakenForDeleted() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY.replace("text", "varchar(4)"));
+    migrate(branch("narrow"), "tax");
+    release("narrow");
+    cluster.execute(
+        branch("wide"), "ALTER TABLE knex_migrations ALTER name TYPE text", ran("longer"));
+    release("wide");
+    cluster.run("record-migrations", "narrow");
+
+    assertThat(history(PRODUCTION)).containsExactly("tax", "longer");
+  }
+
+  @Test
+  void runsOfBranchesSideBySideGetBatchesOfTheirOwn() throws Exception {
+    String run = "INSERT INTO knex_migrations (name, batch) VALUES ";
+    cluster.execute(PRODUCTION, INVOICES, HISTORY.replace("at timestamptz", "batch int"));
+    cluster.execute(
+        branch("slow"), "ALTER TABLE invoices ADD a int", run + "('a', 1), ('b', 1), ('c', 2)");
+    cluster.execute(branch("quick"), "ALTER TABLE invoices ADD q int", run + "('q', 1)");
+    release("quick");
+    release("slow");
+
+    assertThat(cluster.query(PRODUCTION, "SELECT name, batch FROM knex_migrations ORDER BY id"))
+        .containsExactly("q|1", "a|2", "b|2", "c|3");
   }
 
   /** The row with a higher id stands for one that another gateway numbered. */

@@ -50,6 +50,7 @@ class PreparedAcrossMergesTest {
       assertThat(run(client, "paid 2024-01-01T13:00:00+01:00")).isEqualTo("2024-01-01 12:00:00");
       // No operator compares the text column with an integer, so the values are converted.
       assertThat(run(client, "code 0x00000007")).isEqualTo("1");
+      assertThat(run(client, "code 007")).isEqualTo("0");
       assertThat(run(client, "both 7|20")).isEqualTo("1");
       assertThat(run(client, "both 7|19.6")).isEqualTo("E 0A000");
 

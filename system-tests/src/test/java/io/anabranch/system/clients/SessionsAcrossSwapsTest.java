@@ -7,6 +7,10 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
@@ -97,21 +101,29 @@ class SessionsAcrossSwapsTest {
 
   @Test
   void aStatementThatIsPlannedAgainLocksUnlocksAndSetsOnce() throws Exception {
-    try (Connection connection = cluster.connect(PRODUCTION)) {
+    try (Connection connection = cluster.connect(PRODUCTION);
+        Connection other = cluster.connect(PRODUCTION);
+        ExecutorService threads = Executors.newSingleThreadExecutor()) {
       Sql.execute(
           connection,
           "CREATE TABLE again (k int PRIMARY KEY)",
           "INSERT INTO again VALUES (1)",
           "SET application_name = 'a'",
-          "SELECT pg_advisory_lock(2), pg_advisory_lock(2)");
-      merge("again", "ALTER TABLE again ADD extra int");
-      assertThat(
+          "SET statement_timeout = '5min'",
+          "SELECT pg_advisory_lock(2), pg_advisory_lock(2), pg_advisory_lock(3)");
+      Sql.execute(other, "SELECT pg_advisory_lock(4)");
+      Future<List<String>> overtaken =
+          threads.submit(() ->
               Sql.query(
                   connection,
-                  "SELECT pg_try_advisory_lock(1), pg_advisory_unlock(2),"
+                  "SELECT pg_try_advisory_lock(1), pg_advisory_unlock(2), pg_advisory_unlock(3),"
                       + " set_config('application_name', current_setting('application_name') || 'b', false),"
-                      + " (SELECT k FROM again WHERE k = 1)"))
-          .containsExactly("t|t|ab|1");
+                      + " pg_advisory_lock(4), (SELECT k FROM again WHERE k = 1)"));
+      Sql.execute(other, "SELECT pg_advisory_lock(3)");
+      merge("again", "ALTER TABLE again ADD extra int");
+      Sql.execute(other, "SELECT pg_advisory_unlock_all()");
+
+      assertThat(overtaken.get()).containsExactly("t|t|t|ab||1");
       String unlock = "SELECT pg_advisory_unlock(1), pg_advisory_unlock(2)";
       assertThat(Sql.query(connection, unlock)).containsExactly("t|t");
       assertThat(Sql.query(connection, unlock)).containsExactly("f|f");

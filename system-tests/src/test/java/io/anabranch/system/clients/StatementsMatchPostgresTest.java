@@ -86,6 +86,8 @@ class StatementsMatchPostgresTest {
       for (String sql :
           List.of(
               "INSERT INTO two_columns VALUES (1, $1, $1)",
+              "INSERT INTO two_columns SELECT 1, $1, $1",
+              "INSERT INTO two_columns (k, at) SELECT k, $1 FROM two_columns WHERE day < $1",
               "UPDATE two_columns SET day = $1, at = $1")) {
         assertThat(
                 client.converse(

@@ -1,6 +1,6 @@
 # An empty revision approved whatever was open
 
-**Found by:** The project's own records.
+**Found by:** The project's own records, and independent model-run testing of 9256e403.
 
 **How it showed.** `{"revision": ""}`, as a script with an unset variable sends it, was read as a request without a revision. That approves the open merge, which may be of a later push. So were `null` and `"null"`, which `jq` gives for a missing field. An `id` like that reached the branch's latest merge.
 

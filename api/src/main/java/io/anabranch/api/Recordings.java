@@ -1,0 +1,26 @@
+package io.anabranch.api;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code record-migrations} must know of a branch's past, and cannot see in its rows.
+ *
+ * @param marks the last that it did to each row of production's history, oldest first
+ * @param othersRows the rows that were recorded from merges of other branches since it was created
+ * @param reverted a merge whose revert may have taken away a migration that the branch lists
+ */
+public record Recordings(List<Mark> marks, Set<Long> othersRows, @Nullable Reverted reverted) {
+  /** A branch keeps this many. A rollback takes the newest migrations first. */
+  public static final int MOST_MARKS = 256;
+
+  /** The hashes of a row's name, and of what it was made to hold. */
+  public record Mark(long row, long content) {}
+
+  /** A merge, and the branch that it was of. */
+  public record Reverted(long id, String branch) {}
+
+  /** Says that the history of a branch's merge is in production. */
+  public record Done(long id, @Nullable List<Mark> marks) {}
+}

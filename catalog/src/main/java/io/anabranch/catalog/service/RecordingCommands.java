@@ -1,0 +1,47 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Messages;
+import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Recordings;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.MigrationHistory;
+import io.anabranch.catalog.state.Term;
+import java.util.List;
+import java.util.Objects;
+
+/** The catalog's part of {@code record-migrations}, which does the rest as an SQL client. */
+final class RecordingCommands {
+  private final Term term;
+
+  RecordingCommands(Term term) {
+    this.term = term;
+  }
+
+  Recordings show(String name) {
+    CatalogState state = term.state();
+    return MigrationHistory.of(state, Guards.branch(state, name));
+  }
+
+  Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {
+    List<Recordings.Mark> marks = Objects.requireNonNullElse(done.marks(), List.of());
+    if (marks.stream().anyMatch(Objects::isNull)) {
+      throw new ApiException(Kind.BAD_REQUEST, "a mark cannot be null");
+    }
+    caller.once(
+        term,
+        draft -> {
+          Branch branch = Guards.branch(draft.state(), name);
+          Merge merge = draft.state().merges().get(done.id());
+          if (merge == null || !merge.branch().equals(branch.id())) {
+            throw new ApiException(
+                Kind.NOT_FOUND, "branch %s has no merge %d".formatted(name, done.id()));
+          }
+          MigrationHistory.recorded(draft, merge, marks);
+          return merge.id();
+        });
+    return Messages.Empty.EMPTY;
+  }
+}
