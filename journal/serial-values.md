@@ -16,4 +16,4 @@ copy of production's counter, each row inserted on the branch would soon hide a 
 
 The starts are round numbers, so that a branch's rows are easy to tell. That of `bigint` is below 2^53, which JavaScript reads exactly.
 A table that was created on the branch starts there too, because it is fed once the branch has merged. What remains is a production
-`integer` counter past two billion, which has 7% of its range left and needs widening anyway.
+`integer` counter past two billion, which has 7% of its range left and needs widening anyway. A row that is hidden then is [listed](bugs/own-serial-value-hides-a-production-row.md).

@@ -1,21 +1,23 @@
-# A commit can hide the wrong row on a branch that dropped the old key
+# A commit hid the wrong row on a branch that had dropped the old key
 
-**Open.** Found by reading the fix of [branch-commit-hides-the-wrong-production-row](branch-commit-hides-the-wrong-production-row.md).
+Found by reading the fix of [branch-commit-hides-the-wrong-production-row](branch-commit-hides-the-wrong-production-row.md).
 
-## How it shows
+## How it showed
 
-A branch takes its own primary key and drops a column of production's. A transaction deletes a row. Before the commit, production gives that row's new key to another row. The other row is hidden, and the deleted one stays.
-Pausing the branch while it is written avoids it.
+A branch takes its own primary key and drops a column of production's. A transaction deletes a row. Before the commit, production gives that row's new key to another row. The other row was hidden, and the deleted one stayed.
 
 ## Cause
 
-The row to hide is named by the write's before image, and here that lacks the old key. So `HiddenKeys.note` looks up whichever row has the branch's key when the commit is applied.
+The row to hide was named by the write's before image, and here that lacks the old key. So the commit looked up whichever row had the branch's key when it was applied.
 
-## What was considered
+## Fix
 
-Comparing the image with the present row at `COMMIT` would only narrow the window, since the feed can still come between that look and the commit's entry. The statement has to record production's key of the row that it found,
-and the write has to carry it through staging, the prepared record and the log. That was not tried.
+A `RowChange` has a `source`, which the statement reads together with the row. It travels through savepoints, staging, the saved copy, a swap and the prepared record. In production it is null and takes no bytes.
 
 ## Tests
 
-The script shows the bug, and passes with `control`.
+`OwnWriteHoldsTest.aCommitHidesTheRowThatItFoundWithoutTheOldKey` and `BranchTransactionsTest.itsWritesStayWithTheRowsThatProductionMoves`
+
+## What did not work
+
+Comparing the image with the present row at `COMMIT` would only narrow the window, since the feed can still come between that look and the commit's entry.

@@ -14,7 +14,7 @@ Each of production's swaps deleted and wrote again every hidden key of every bra
 
 Another branch's merge writes no hidden key (see [own-delete-undone-after-production-changes-key](own-delete-undone-after-production-changes-key.md)).
 
-**What remains:** the branch's own rebase across that key, or its own merge of one, still moves its keys in one entry, though in bounded memory. Moving them in pieces during the build is not done.
+The branch's own rebase moves them [in slices](own-rebase-moves-all-keys-in-one-entry.md).
 
 ## Tests
 

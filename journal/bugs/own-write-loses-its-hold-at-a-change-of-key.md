@@ -13,7 +13,7 @@ A hidden key was translated by translating production's row, so a key without a 
 ## Fix
 
 The merge does not touch the keys (see [own-delete-undone-after-production-changes-key](own-delete-undone-after-production-changes-key.md)). At a rebase, a new key that follows from the old one is computed from the key alone. A row is still preferred where there is one, because a key keeps no trailing zeros of a `numeric`.
-The own rows' keys are added as well. If the new key has other columns and production lacks the row, nothing can name it, and the delete is forgotten at the rebase; the manual says so.
+The own rows' keys are added as well. For a new key of other columns, see [own-delete-is-forgotten-at-a-rebase](own-delete-is-forgotten-at-a-rebase.md).
 
 ## Tests
 

@@ -5,7 +5,7 @@ deletes the row of code 10. Before it commits, production gives that row another
 Right: the row that was found is gone and the other shows, or the COMMIT fails with 40001.
 With `control` the branch keeps `id`.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

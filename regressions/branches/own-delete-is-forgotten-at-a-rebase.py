@@ -5,7 +5,7 @@ Trigger: a branch deletes a row. Production deletes it too, and gets a primary k
 Right: the branch does not show it.
 With `control` production keeps the row until after the rebase, and only then deletes it and inserts it again.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

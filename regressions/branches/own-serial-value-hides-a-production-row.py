@@ -5,7 +5,7 @@ counter then reaches that value.
 Right: the branch shows its own row and all of production's, or lists the missing one as a misfit.
 With `control` production's counter stays low.
 
-Status: open
+Status: fixed
 """
 
 from lib import Bug, CONTROL, Cluster, run

@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 /** A shard of the branch cluster: one mirror of its production shard, and every branch. */
 public final class BranchRole implements ShardRole {
   /** What runs while this replica leads. */
-  record Leadership(Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds) {}
+  record Leadership(
+      Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds, KeyMoveDriver moves) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -165,7 +166,7 @@ public final class BranchRole implements ShardRole {
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     Branch branch = data().branch(id);
     if (branch != null) {
-      branch.write(batch, data().store(), changes, data().rules());
+      branch.write(batch, data().store(), changes, data().history());
     }
     return position(id);
   }
@@ -268,6 +269,7 @@ public final class BranchRole implements ShardRole {
     if (leadership != null) {
       leadership.feeder().stateChanged();
       leadership.builds().stateChanged();
+      leadership.moves().stateChanged();
       clashes.stateChanged();
     }
     host.waiters().check();
@@ -298,9 +300,14 @@ public final class BranchRole implements ShardRole {
     Feeder feeder = new Feeder(host, production, copier);
     leadership =
         new Leadership(
-            feeder, new Verifier(host, production, feeder), new Quota(), new BuildWatch(host));
+            feeder,
+            new Verifier(host, production, feeder),
+            new Quota(),
+            new BuildWatch(host),
+            new KeyMoveDriver(host));
     feeder.start();
     leadership.builds().stateChanged();
+    leadership.moves().stateChanged();
     clashes.stateChanged();
   }
 
@@ -309,6 +316,7 @@ public final class BranchRole implements ShardRole {
     if (leadership != null) {
       leadership.feeder().stop();
       leadership.builds().stop();
+      leadership.moves().stop();
       leadership = null;
       copier.setLeading(false);
       host.waiters().check();

@@ -3,15 +3,19 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An own write keeps its hold on one row, whichever side changes its key. */
 class OwnWriteHoldsTest {
@@ -76,6 +80,98 @@ class OwnWriteHoldsTest {
     pair.rebase(branch);
     assertShows(
         "1," + 2 * factor + ",20,p", "1," + 3 * factor + ",30,p", "1," + 4 * factor + ",40,own");
+  }
+
+  @Test
+  void aDeleteOfARowThatProductionLacksIsHeldAcrossANewKey() {
+    pair.delete(branch, "1,1,10,p");
+    pair.delete(branch, "1,2,20,p");
+    pair.delete(PRODUCTION, "1,1,10,p");
+    pair.delete(PRODUCTION, "1,2,20,p");
+    pair.put(PRODUCTION, "1,4,20,p");
+    pair.alterProduction(BY_CODE);
+    pair.await(branch);
+    pair.rebase(branch);
+    pair.put(PRODUCTION, "1,1,10,p");
+    assertShows("1,3,30,p", "1,4,20,p");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        BY_CODE,
+        BY_CODE + ", ALTER v TYPE text USING v || ''",
+        "ALTER TABLE t ALTER id TYPE bigint USING id * 100"
+      })
+  void aRebaseMovesTheKeysInSlices(String newKey) {
+    List<String> rows =
+        IntStream.range(100, 6_100).mapToObj(i -> "1," + i + "," + i + ",p").toList();
+    pair.insertTogether(rows);
+    pair.await(branch);
+    pair.deleteTogether(branch, rows);
+    pair.delete(PRODUCTION, rows.getFirst());
+    pair.alterProduction(newKey);
+    pair.awaitMirror();
+    pair.branches.watchWrites();
+    pair.rebase(branch);
+    assertThat(pair.branches.mostWrites()).isBetween(1, 5_001);
+    pair.await(branch);
+    assertThat(pair.rows(branch)).hasSize(3);
+    assertThat(pair.verify(branch).differences()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", ALTER v TYPE text USING v || ''"})
+  void aWriteAfterTheKeysHaveMovedKeepsItsHold(String rewrite) {
+    pair.alterProduction(BY_CODE + rewrite);
+    pair.put(PRODUCTION, "1,1,11,p");
+    pair.delete(PRODUCTION, "1,1,10,p");
+    pair.awaitMirror();
+    pair.rebaseAround(
+        branch,
+        () -> {
+          pair.delete(branch, "1,1,10,p");
+          pair.put(branch, "1,2,21,own");
+        });
+    pair.put(PRODUCTION, "1,5,21,p");
+    assertShows("1,2,21,own", "1,3,30,p");
+  }
+
+  @Test
+  void anOwnInsertThatHidesARowByItsSerialKeyIsListed() {
+    pair.alterProduction("DROP TABLE t");
+    pair.alterProduction("CREATE TABLE t (id serial PRIMARY KEY, v text)");
+    pair.put(PRODUCTION, "1,p", "2,p");
+    pair.rebase(branch);
+    pair.await(branch);
+    pair.delete(branch, "2,p");
+    pair.put(branch, "1,own", "2,own", "7,own", "7,again");
+    assertThat(pair.warns(branch)).isFalse();
+    pair.put(PRODUCTION, "7,p");
+    assertShows("1,own", "2,own", "7,again");
+    assertThat(pair.misfits(branch)).containsExactly("7 23505");
+    assertThat(pair.warns(branch)).isTrue();
+  }
+
+  @Test
+  void anOwnTextKeyHidesNoEqualNumber() {
+    pair.alterProduction("ALTER TABLE t ALTER id TYPE numeric");
+    pair.put(PRODUCTION, "1,2.50,25,p");
+    pair.rebase(branch);
+    pair.ddl(branch, "ALTER TABLE t ALTER id TYPE text");
+    pair.put(branch, "1,2.5,26,own");
+    assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p", "1,2.50,25,p", "1,2.5,26,own");
+  }
+
+  @Test
+  void aCommitHidesTheRowThatItFoundWithoutTheOldKey() {
+    pair.ddl(branch, BY_CODE);
+    pair.ddl(branch, "ALTER TABLE t DROP id");
+    RowChange delete = pair.deleteLater(branch, "1,10,p");
+    pair.put(PRODUCTION, "1,1,11,p", "1,3,10,other");
+    pair.await(branch);
+    pair.commit(branch, List.of(delete));
+    assertShows("1,20,p", "1,10,other");
   }
 
   @Test

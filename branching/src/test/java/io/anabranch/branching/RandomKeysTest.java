@@ -8,12 +8,14 @@ import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +58,7 @@ class RandomKeysTest {
   private final List<Row> production = new ArrayList<>();
   private final List<Row> own = new ArrayList<>();
   private Set<Integer> hidden = new HashSet<>();
+  private Map<Integer, Row> deleted = new HashMap<>();
   private Key productionKey = Key.ID;
   private Key branchKey = Key.ID;
   private Key anchorKey = Key.ID;
@@ -64,6 +67,7 @@ class RandomKeysTest {
   private Key pausedKey;
   private SchemaChange revert;
   private boolean isBehind;
+  private boolean tableIsDropped;
   private boolean pausedBehind;
   private ShardPair pair;
   private DatabaseId branch;
@@ -112,6 +116,7 @@ class RandomKeysTest {
           pair.reset(branch);
           own.clear();
           hidden.clear();
+          deleted.clear();
           identity = anchorKey;
           adoptSharedKey();
         }
@@ -145,12 +150,18 @@ class RandomKeysTest {
     }
     story.add((deletes ? "delete " : "put ") + row);
     boolean wasOwn = found.filter(own::remove).isPresent();
-    if (identity == branchKey) {
-      hidden.add(row.at(identity));
-    } else if (deletes || (found.isPresent() && !wasOwn)) {
-      find(base(), row).ifPresent(replaced -> hidden.add(replaced.at(identity)));
-    }
+    Optional<Row> source = find(base(), row);
+    Optional<Integer> held =
+        identity == branchKey
+            ? Optional.of(row.at(identity))
+            : source
+                .filter(_ -> deletes || (found.isPresent() && !wasOwn))
+                .map(replaced -> replaced.at(identity));
+    held.ifPresent(hidden::add);
     if (deletes) {
+      if (!tableIsDropped || pausedRows != null) {
+        held.ifPresent(key -> deleted.putIfAbsent(key, source.orElseGet(found::orElseThrow)));
+      }
       pair.delete(branch, row.text());
     } else {
       pair.put(branch, row.text());
@@ -177,7 +188,9 @@ class RandomKeysTest {
     SchemaChange back = pair.mergeKept("DROP TABLE t");
     List<Row> kept = List.copyOf(production);
     production.clear();
+    tableIsDropped = true;
     writeBranch();
+    tableIsDropped = false;
     story.add("production reverts the drop");
     pair.alterProduction(back);
     production.addAll(kept);
@@ -254,11 +267,23 @@ class RandomKeysTest {
 
   private void identifyBy(Key next) {
     if (next != identity) {
-      hidden =
-          base().stream()
-              .filter(row -> hidden.contains(row.at(identity)))
-              .map(row -> row.at(next))
-              .collect(Collectors.toCollection(HashSet::new));
+      Set<Integer> moved = new HashSet<>();
+      Map<Integer, Row> stillDeleted = new HashMap<>();
+      for (int key : new TreeSet<>(hidden)) {
+        Optional<Row> gone = Optional.ofNullable(deleted.get(key));
+        base().stream()
+            .filter(row -> row.at(identity) == key)
+            .findFirst()
+            .or(() ->
+                gone.filter(
+                    row -> base().stream().noneMatch(other -> other.at(next) == row.at(next))))
+            .ifPresent(row -> {
+              moved.add(row.at(next));
+              gone.ifPresent(last -> stillDeleted.putIfAbsent(row.at(next), last));
+            });
+      }
+      hidden = moved;
+      deleted = stillDeleted;
       identity = next;
     }
     holdOwnKeys();

@@ -71,6 +71,7 @@ final class ShardPair implements AutoCloseable {
   private final List<SchemaChange> history = new ArrayList<>();
   private final Map<DatabaseId, SwitchPlan.Anchor> anchors = new HashMap<>();
   private boolean defersBuilds;
+  private Runnable beforeSwap;
   final LoneShard production;
   final LoneShard branches;
 
@@ -378,6 +379,39 @@ final class ShardPair implements AutoCloseable {
     branches.step(batch -> branches.role.commit(batch, id, List.of(delete), 0));
   }
 
+  /** Returns the delete of a row as a statement finds it now. */
+  RowChange deleteLater(DatabaseId id, String text) {
+    RowChange row = row(table(id), text);
+    Bytes source =
+        branches.get(() ->
+            branches
+                .role
+                .database(id)
+                .table(row.table(), branches.store())
+                .sourceOf(row.key(), true));
+    return new RowChange(row.table(), row.key(), row.after(), null, source);
+  }
+
+  void commit(DatabaseId id, List<RowChange> changes) {
+    branches.step(batch -> branches.role.commit(batch, id, changes, 0));
+  }
+
+  void deleteTogether(DatabaseId id, List<String> rows) {
+    Table table = table(id);
+    commit(
+        id,
+        rows.stream()
+            .map(text -> row(table, text))
+            .map(row -> new RowChange(row.table(), row.key(), row.after(), null))
+            .toList());
+  }
+
+  /** Rebases a branch, and does something when all is ready for the swap. */
+  void rebaseAround(DatabaseId id, Runnable meanwhile) {
+    beforeSwap = meanwhile;
+    rebase(id);
+  }
+
   private MergeResult diff(DatabaseId id) {
     SwitchPlan.Anchor anchor = anchors.get(id);
     int version = (int) anchor.productionVersion();
@@ -414,6 +448,11 @@ final class ShardPair implements AutoCloseable {
   private List<Misfit> change(DatabaseId id, SwitchPlan plan) {
     LoneShard shard = shardOf(id);
     shard.step(batch -> shard.role.beginSwitch(batch, id, plan, 0));
+    if (beforeSwap != null) {
+      shard.awaitBuilt(id, plan);
+      beforeSwap.run();
+      beforeSwap = null;
+    }
     List<Misfit> misfits = shard.finishSwitch(id, plan);
     if (!misfits.isEmpty()) {
       return misfits;

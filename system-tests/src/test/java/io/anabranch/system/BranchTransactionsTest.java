@@ -1,6 +1,7 @@
 package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
@@ -53,6 +54,46 @@ class BranchTransactionsTest {
               "4|3000000004|new|1");
       assertThat(cluster.query(PRODUCTION, "SELECT sum(v) FROM t")).containsExactly("26");
       cluster.ok("branch", "verify", BRANCH);
+    }
+  }
+
+  @Test
+  void itsWritesStayWithTheRowsThatProductionMoves() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      // The second is large enough to be staged.
+      for (int rows : new int[] {2, 10_000}) {
+        String t = "t" + rows;
+        cluster.execute(
+            PRODUCTION,
+            "CREATE TABLE %s (a int, id int, code int NOT NULL, v text, PRIMARY KEY (a, id))"
+                .formatted(t),
+            "INSERT INTO %s SELECT 1, n, n, 'p' || n FROM generate_series(0, %d) n"
+                .formatted(t, rows));
+        cluster.ok("branch", "create", t);
+        cluster.execute(
+            t,
+            "ALTER TABLE %s DROP CONSTRAINT %s_pkey, ADD PRIMARY KEY (a, code)".formatted(t, t),
+            "ALTER TABLE %s DROP id".formatted(t));
+        try (Connection open = cluster.connect(t);
+            Statement statement = open.createStatement()) {
+          open.setAutoCommit(false);
+          statement.execute("UPDATE %s SET v = 'mine' WHERE code = 1".formatted(t));
+          statement.execute("DELETE FROM %s WHERE code > 1".formatted(t));
+          cluster.execute(
+              PRODUCTION,
+              "UPDATE %s SET code = -code WHERE id > 0".formatted(t),
+              "UPDATE %s SET code = 2 WHERE id = 0".formatted(t));
+          cluster.ok("branch", "wait", t);
+          assertThatThrownBy(() ->
+                  cluster.execute(t, "UPDATE %s SET v = 'twice' WHERE code = -1".formatted(t)))
+              .hasMessageContaining("has changed the key");
+          cluster.execute(t, "ALTER TABLE %s ADD note text".formatted(t));
+          assertThat(statement.executeUpdate("UPDATE %s SET note = 'once'".formatted(t))).isOne();
+          open.commit();
+        }
+        assertThat(cluster.query(t, "SELECT code, v FROM %s ORDER BY code".formatted(t)))
+            .containsExactly("1|mine", "2|p0");
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ public record Branch(
    *     how the hidden keys become the keys of those rows
    * @param refused true if the new schema cannot be computed from production's rows. The base is
    *     empty then, and the switch never swaps.
+   * @param keyMoves for the tables whose hidden keys change at the swap
    */
   public record Pending(
       SchemaChange change,
@@ -65,7 +67,8 @@ public record Branch(
       Map<TableId, RowMapping> newKeys,
       @Nullable Boolean defersBuild,
       @Nullable Map<TableId, KeyChange> keyChanges,
-      @Nullable Boolean refused) {
+      @Nullable Boolean refused,
+      @Nullable Map<TableId, KeyMove> keyMoves) {
     Pending on(@Nullable Base next, boolean isLive, boolean isRefused) {
       return new Pending(
           change,
@@ -76,11 +79,23 @@ public record Branch(
           Map.of(),
           defersBuild,
           null,
-          isRefused ? true : null);
+          isRefused ? true : null,
+          keyMoves);
     }
 
-    Pending with(Overlay next, Map<TableId, KeyChange> changes) {
-      return new Pending(change, anchor, next, base, live, Map.of(), defersBuild, changes, refused);
+    Pending with(
+        Overlay next, @Nullable Map<TableId, KeyChange> changes, Map<TableId, KeyMove> moves) {
+      return new Pending(
+          change, anchor, next, base, live, Map.of(), defersBuild, changes, refused, moves);
+    }
+
+    Map<TableId, KeyMove> moves() {
+      return Objects.requireNonNullElse(keyMoves, Map.of());
+    }
+
+    /** Returns whether it is planned, and some hidden keys have yet to move. */
+    public boolean movesKeys() {
+      return base != null && !moves().values().stream().allMatch(KeyMove::isDone);
     }
 
     Optional<KeyChange> keyChange(TableId table) {
@@ -178,6 +193,9 @@ public record Branch(
     if (catchUp != null) {
       trees.addAll(catchUp.trees());
     }
+    if (pending != null) {
+      pending.moves().values().forEach(move -> trees.addAll(move.trees()));
+    }
     targetTrees().forEach(trees::addAll);
     return trees;
   }
@@ -220,21 +238,49 @@ public record Branch(
   }
 
   /** Applies a commit made on the branch. Only the overlay is written. */
-  public void write(Batch batch, StoreReader store, List<RowChange> changes, Rules rules) {
+  public void write(Batch batch, Store store, List<RowChange> changes, History history) {
     Map<TableId, HiddenKeys> hidden = new HashMap<>();
+    Map<TableId, KeyMove.Route> routes = new HashMap<>();
     for (RowChange change : changes) {
-      TreeId rows = overlay.rows().placement(change.table()).rows();
+      TableId table = change.table();
+      TreeId rows = overlay.rows().placement(table).rows();
       Bytes before = batch.get(rows, change.key());
       if (before != null || change.after() != null) {
         batch.write(rows, change.key(), before, change.after());
       }
-      if (rules == Rules.FIRST) {
+      if (history.rules() == Rules.FIRST) {
         FirstHolds.note(batch, store, this, change);
-      } else {
-        hidden
-            .computeIfAbsent(change.table(), table -> new HiddenKeys(this, table, store))
-            .note(batch, change, before != null);
+        continue;
+      }
+      Optional<Bytes> held =
+          hidden
+              .computeIfAbsent(table, _ -> new HiddenKeys(this, table, store))
+              .note(batch, change, before != null);
+      KeyMove move = pending == null ? null : pending.moves().get(table);
+      if (move != null) {
+        KeyMove.Route route =
+            routes.computeIfAbsent(table, _ -> new Identities(history, store).route(this, table));
+        move.follow(batch, route, overlay.hidden(table), held, change.after());
       }
     }
+  }
+
+  /** Moves a slice of the hidden keys that the pending switch changes, if any are left. */
+  public Branch moveKeys(Batch batch, Store store, History history) {
+    if (pending == null) {
+      return this;
+    }
+    for (Table table : schema().tables()) {
+      KeyMove move = pending.moves().get(table.id());
+      if (move != null && !move.isDone()) {
+        KeyMove.Route route = new Identities(history, store).route(this, table.id());
+        Map<TableId, KeyMove> moves = new HashMap<>(pending.moves());
+        moves.put(
+            table.id(),
+            move.step(batch, store, route, overlay.rows().placement(table.id()).rows()));
+        return with(overlay, pending.with(pending.overlay(), pending.keyChanges(), moves));
+      }
+    }
+    return this;
   }
 }

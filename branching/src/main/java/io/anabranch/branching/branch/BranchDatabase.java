@@ -74,7 +74,10 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   @Override
   public boolean switchPlanned() {
     Branch.Pending pending = branch.pending();
-    return pending != null && pending.base() != null && (mirrorIsWhole || !pending.live());
+    return pending != null
+        && pending.base() != null
+        && !pending.movesKeys()
+        && (mirrorIsWhole || !pending.live());
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class BranchDraft {
   public BranchDraft(ChangeContext context, Branch branch) {
     this.context = context;
     original = branch;
-    identities = new Identities(context);
+    identities = new Identities(context.history(), context.store());
     startPosition = branch.startPosition();
     cutId = branch.cutId();
     paused = branch.paused();
@@ -129,6 +129,7 @@ public final class BranchDraft {
             false,
             Map.of(),
             defersBuild,
+            null,
             null,
             null);
   }
@@ -339,8 +340,10 @@ public final class BranchDraft {
     if (context.rules() == Rules.FIRST) {
       return FirstHolds.settle(context, original, next, identities.carriedByRows()::add);
     }
-    next = next.with(identities.settle(original, next), planned);
-    return planned == null ? next : next.with(next.overlay(), identities.plan(next, planned));
+    next = next.with(identities.settle(context.batch(), original, next), planned);
+    return planned == null
+        ? next
+        : next.with(next.overlay(), identities.plan(context.draft(), next, planned));
   }
 
   /** Returns the trees of hidden keys that {@link #finish} translated by production's rows. */

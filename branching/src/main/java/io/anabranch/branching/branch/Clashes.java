@@ -11,6 +11,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
@@ -22,9 +23,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the production rows that show in a branch's table and share a unique value with an own row.
- * No tree can hold these misfits, since branches share production's trees and each has its own
- * rows.
+ * Finds the production rows that show in a branch's table and share a unique value with an own row,
+ * and those that an own insert hides by its serial key. No tree can hold these misfits, since
+ * branches share production's trees and each has its own rows.
  */
 final class Clashes {
   /** A search ends at this many, so a count is a lower bound past it. */
@@ -37,6 +38,7 @@ final class Clashes {
   private final Trees trees;
   private final StoreReader store;
   private final List<Index> uniques;
+  private final boolean notesInserts;
 
   Clashes(Branch branch, Table table, BaseTable base, StoreReader store) {
     this.table = table;
@@ -46,11 +48,13 @@ final class Clashes {
     own = overlay.rows().placement(table.id());
     trees = branch.baseTrees(store);
     uniques = table.indexes().stream().filter(Index::unique).toList();
+    notesInserts = HiddenKeys.notesInserts(table, overlay.identity(table.id(), base));
   }
 
   /** Returns the number of own unique values, which is what the time of a search grows with. */
   long ownValues() {
-    return uniques.stream().mapToLong(index -> live(own.index(index.id())).count()).sum();
+    return uniques.stream().mapToLong(index -> live(own.index(index.id())).count()).sum()
+        + (notesInserts ? live(overlay.hidden(table.id())).count() : 0);
   }
 
   /** Returns a value that stays equal for only as long as a search would find the same rows. */
@@ -66,6 +70,9 @@ final class Clashes {
       // A row that is set aside on each read is still in the indexes.
       base.placement().guards().forEach(guard -> parts.add(trees.open(guard.tree()).misfitCount()));
     }
+    if (notesInserts) {
+      parts.add(trees.open(base.sourceRows()).digest());
+    }
     if (!base.keepsKey()) {
       // Under a new key, the rows themselves decide which of production's show.
       parts.add(live(own.rows()).digest());
@@ -77,7 +84,28 @@ final class Clashes {
   List<TableMisfits.Found> search() {
     List<TableMisfits.Found> found = new ArrayList<>();
     uniques.forEach(index -> search(index, found));
+    if (notesInserts) {
+      searchInserts(found);
+    }
     return found;
+  }
+
+  private void searchInserts(List<TableMisfits.Found> found) {
+    TableReader production = base.reader(table, trees);
+    try (RowCursor held = live(overlay.hidden(table.id())).scan(KeyRange.ALL, false)) {
+      while (found.size() < MAX_FOUND && held.next()) {
+        if (held.value().equals(HoldNote.INSERTED) && production.get(held.key()) != null) {
+          found.add(
+              new TableMisfits.Found(
+                  base.sourceKeys(held.key(), trees).getFirst(),
+                  held.key(),
+                  SqlState.UNIQUE_VIOLATION,
+                  TableMisfits.duplicate(table.primaryKey().name())
+                      + " with a row inserted on the branch",
+                  null));
+        }
+      }
+    }
   }
 
   private void search(Index index, List<TableMisfits.Found> found) {

@@ -22,8 +22,9 @@ final class FirstHolds {
   static void note(Batch batch, StoreReader store, Branch branch, RowChange change) {
     BaseTable base = branch.base().tables().get(change.table());
     if (base != null) {
-      HiddenKeys keys = new HiddenKeys(branch, change.table(), store);
-      base.sourceKeys(change.key(), branch.baseTrees(store)).forEach(key -> keys.hide(batch, key));
+      TreeId hidden = branch.overlay().hidden(change.table());
+      base.sourceKeys(change.key(), branch.baseTrees(store))
+          .forEach(key -> HiddenKeys.hide(batch, hidden, key, HoldNote.WRITTEN));
     }
   }
 
@@ -40,8 +41,8 @@ final class FirstHolds {
           if (hidden.equals(after.overlay().hidden().get(table))) {
             carried.accept(hidden);
             try (Snapshot unchanged = context.store().snapshot()) {
-              new HiddenKeys(before, table, unchanged)
-                  .carryOver(context.batch(), new KeyChange(rows, null), null);
+              new KeyMover(before, table, unchanged, new KeyChange(rows, null))
+                  .rewrite(context.batch(), hidden);
             }
           }
         });
@@ -57,6 +58,7 @@ final class FirstHolds {
               pending.live(),
               base == null ? Map.of() : newKeys(context.history(), after.base(), base),
               pending.defersBuild(),
+              null,
               null,
               null);
     }

@@ -1,214 +1,178 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowChange;
-import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
-import io.anabranch.store.TreeReader;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one table that a branch has replaced or deleted, each under its {@link RowIdentity}.
- * Nothing else writes that tree.
+ * The rows of one table that a branch has replaced or deleted, each under its {@link RowIdentity}
+ * and with a {@link HoldNote}.
  */
 final class HiddenKeys {
-  /** The production rows that a branch reads next, and how each gives its two identities. */
-  record NewRows(TreeReader rows, RowMapping oldKey, RowMapping newKey) {}
+  static final Layout LAYOUT = new Layout(List.of(), List.of());
 
   private final StoreReader store;
   private final TreeId tree;
   private final TreeId ownRows;
   private final RowIdentity identity;
   private final @Nullable BaseTable base;
+  private final long baseVersion;
   private final Trees trees;
   private final @Nullable Function<Bytes, Optional<Bytes>> ofRow;
   private final boolean followsFromOwnKey;
+  private final boolean notesInserts;
+  private final Supplier<Function<Bytes, Optional<Bytes>>> asSource =
+      Suppliers.memoize(this::toSourceRows);
 
   HiddenKeys(Branch branch, TableId table, StoreReader store) {
     this.store = store;
     tree = branch.overlay().hidden(table);
     ownRows = branch.overlay().rows().placement(table).rows();
     base = branch.base().tables().get(table);
+    baseVersion = branch.base().productionVersion();
     identity = branch.overlay().identity(table, base);
     trees = branch.baseTrees(store);
     RowMapping fromRow = identity.fromRow();
     ofRow = fromRow == null ? null : RowIdentity.keysBy(fromRow);
-    followsFromOwnKey = fromRow != null && fromRow.readsOnlyKey();
+    followsFromOwnKey = identity.followsFromOwnKey();
+    notesInserts = notesInserts(branch.schema().table(table), identity);
+  }
+
+  /** Only there can a branch get a key that production will use without anybody's choosing it. */
+  static boolean notesInserts(Table table, RowIdentity identity) {
+    return identity.isOwnKey()
+        && table.primaryKey().columns().stream()
+            .anyMatch(id -> table.column(id).identity() != null);
   }
 
   /**
-   * Hides the row that a write replaces. The feed takes no locks, so production may have moved that
-   * row since the statement found it, and only the before image still names it.
+   * Hides the row that a write replaces, and returns its identity. The feed takes no locks, so
+   * production may have moved that row since the statement found it.
    *
    * @param wasOwn whether the branch had written the row before
    */
-  void note(Batch batch, RowChange change, boolean wasOwn) {
+  Optional<Bytes> note(Batch batch, RowChange change, boolean wasOwn) {
+    Bytes source = change.source();
+    boolean foundRow = source == null ? change.before() != null : source.length() > 0;
+    Optional<Bytes> held = held(change, wasOwn, foundRow);
+    held.ifPresent(key -> {
+      Bytes note = HoldNote.WRITTEN;
+      if (change.after() == null) {
+        note = deleted(change, key);
+      } else if (notesInserts && !wasOwn && !foundRow && batch.get(tree, key) == null) {
+        note = HoldNote.INSERTED;
+      }
+      hide(batch, tree, key, note);
+    });
+    return held;
+  }
+
+  private Optional<Bytes> held(RowChange change, boolean wasOwn, boolean foundRow) {
+    Bytes source = change.source();
     Bytes row = change.before() != null ? change.before() : change.after();
     if (identity.isOwnKey()) {
-      hide(batch, change.key());
-    } else if (ofRow != null
-        && row != null
-        && (followsFromOwnKey || (!wasOwn && change.before() != null))) {
-      ofRow.apply(row).ifPresent(key -> hide(batch, key));
-    } else if (base != null && (wasOwn ? change.after() == null : ofRow == null)) {
-      // Deleting an own row must not uncover a row that arrived later under its key.
-      base.sourceKeys(change.key(), trees).stream()
-          .findFirst()
-          .flatMap(identity.ofSource(base, trees))
-          .ifPresent(key -> hide(batch, key));
+      return Optional.of(change.key());
     }
+    if (!wasOwn && RowChange.namesRow(source)) {
+      return Optional.of(RowChange.keyIn(Objects.requireNonNull(source)));
+    }
+    if (ofRow != null && row != null && (followsFromOwnKey || (!wasOwn && foundRow))) {
+      return ofRow.apply(row);
+    }
+    // Deleting an own row must not uncover a row that arrived later under its key.
+    return base != null && (wasOwn ? change.after() == null : foundRow)
+        ? base.sourceKeys(change.key(), trees).stream()
+            .findFirst()
+            .flatMap(identity.ofSource(base, trees))
+        : Optional.empty();
+  }
+
+  /** Notes production's row if it still has the key, and otherwise the one that was deleted. */
+  private Bytes deleted(RowChange change, Bytes held) {
+    if (base == null) {
+      return HoldNote.WRITTEN;
+    }
+    Bytes row =
+        base.sourceKeys(change.key(), trees).stream()
+            .findFirst()
+            .filter(key ->
+                identity.isOwnKey()
+                    || identity.ofSource(base, trees).apply(key).equals(Optional.of(held)))
+            .map(trees.open(base.sourceRows())::get)
+            .or(() -> Optional.ofNullable(change.before()).flatMap(asSource.get()))
+            .orElse(null);
+    return row == null
+        ? HoldNote.WRITTEN
+        : HoldNote.deleted(baseVersion, base.source().layout(), row);
+  }
+
+  /** Returns a function from a row of the branch to as much of production's as it tells. */
+  private Function<Bytes, Optional<Bytes>> toSourceRows() {
+    RowMapping mapping = Objects.requireNonNull(base).mapping();
+    Map<ColumnId, Expr> values = mapping.recoverable();
+    mapping
+        .from()
+        .fields()
+        .forEach(field -> values.putIfAbsent(field.id(), Exprs.constant(field.type(), null)));
+    Optional<Translator> back =
+        RowMapping.tryOf(mapping.to(), mapping.from(), values).map(Translator::new);
+    return row ->
+        back.flatMap(way -> RowIdentity.translate(way, row)).map(Translator.Translated::row);
   }
 
   boolean any() {
-    return keys().count() > 0;
+    return store.tree(tree, null).count() > 0;
   }
 
   /** Version 0.2.0 noted no keys in a table that production lacked. */
   boolean missOwnRows() {
-    return keys().count() < store.tree(ownRows, null).count();
+    return store.tree(tree, null).count() < store.tree(ownRows, null).count();
   }
 
   /** Gives each own row its hold, where its primary key says which row of production it is. */
   void addOwnRows(Batch batch, Placement own, RowIdentity next) {
-    RowMapping fromRow = next.fromRow();
-    if (!next.isOwnKey() && (fromRow == null || !fromRow.readsOnlyKey())) {
+    if (!next.isOwnKey() && !next.followsFromOwnKey()) {
       return;
     }
-    Function<Bytes, Optional<Bytes>> keys = fromRow == null ? null : RowIdentity.keysBy(fromRow);
+    BiFunction<Bytes, Bytes, Optional<Bytes>> holds = next.ofOwnRow();
     try (RowCursor rows = store.tree(own.rows(), null).scan(KeyRange.ALL, false)) {
       while (rows.next()) {
-        (keys == null ? Optional.of(rows.key()) : keys.apply(rows.value()))
-            .ifPresent(key -> hide(batch, key));
+        holds
+            .apply(rows.key(), rows.value())
+            .ifPresent(key -> hide(batch, tree, key, HoldNote.OWN_ROW));
       }
     }
   }
 
-  /**
-   * Replaces the keys with those that the same rows have under another identity. It must have been
-   * opened on a snapshot, since a large batch writes before it commits.
-   */
-  void carryOver(Batch batch, KeyChange change, @Nullable NewRows next) {
-    try (RowCursor old = keys().scan(KeyRange.ALL, false)) {
-      while (old.next()) {
-        batch.write(tree, old.key(), old.value(), null);
-      }
-    }
-    Consumer<Bytes> hide = key -> hide(batch, key);
-    if (next != null && change.ofKey() == null && haveMoved(change, next)) {
-      search(next.rows(), next.oldKey(), next.newKey(), hide);
-    } else {
-      translate(change, hide);
-    }
-  }
-
-  /** Gives out the new keys, by the rows that the branch has been reading. */
-  void translate(KeyChange change, Consumer<Bytes> newKeys) {
-    RowMapping fromSource = identity.fromSource();
-    RowMapping byRow = change.ofRow();
-    RowMapping byKey = change.ofKey();
-    if (byKey == null && byRow != null && fromSource != null && !identity.isOwnKey()) {
-      search(sourceRows(), fromSource, byRow, newKeys);
-      return;
-    }
-    Function<Bytes, Stream<Bytes>> viaRows = viaRows(byRow);
-    Function<Bytes, Optional<Bytes>> viaKey = byKey == null ? _ -> Optional.empty() : viaKey(byKey);
-    try (RowCursor old = keys().scan(KeyRange.ALL, false)) {
-      while (old.next()) {
-        // A key keeps no trailing zeros, so a row is the better witness.
-        List<Bytes> found = viaRows.apply(old.key()).toList();
-        found.forEach(newKeys);
-        if (found.isEmpty()) {
-          viaKey.apply(old.key()).ifPresent(newKeys);
-        }
-      }
-    }
-  }
-
-  /** Returns whether the new rows may have a hidden row elsewhere than the old rows say. */
-  private boolean haveMoved(KeyChange change, NewRows next) {
-    if (change.ofRow() == null || !next.newKey().keepsKey() || !canLookUp()) {
-      return true;
-    }
-    Function<Bytes, Stream<Bytes>> viaRows = viaRows(change.ofRow());
-    Function<Bytes, Optional<Bytes>> oldKey = RowIdentity.keysBy(next.oldKey());
-    try (RowCursor old = keys().scan(KeyRange.ALL, false)) {
-      while (old.next()) {
-        Optional<Bytes> wanted = Optional.of(old.key());
-        if (viaRows
-            .apply(old.key())
-            .noneMatch(
-                key -> Optional.ofNullable(next.rows().get(key)).flatMap(oldKey).equals(wanted))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /** No tree is ordered by the old identity, so this reads the whole table. */
-  private void search(
-      TreeReader rows, RowMapping oldKey, RowMapping newKey, Consumer<Bytes> found) {
-    Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(oldKey);
-    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(newKey);
-    TreeReader hidden = keys();
-
-    try (RowCursor row = rows.scan(KeyRange.ALL, false)) {
-      while (row.next()) {
-        if (oldKeys.apply(row.value()).map(hidden::get).isPresent()) {
-          newKeys.apply(row.value()).ifPresent(found);
-        }
-      }
-    }
-  }
-
-  private boolean canLookUp() {
-    return identity.fromSource() == null || identity.isOwnKey();
-  }
-
-  private Function<Bytes, Stream<Bytes>> viaRows(@Nullable RowMapping newKey) {
-    BaseTable table = base;
-    if (newKey == null || table == null || !canLookUp()) {
-      return _ -> Stream.empty();
-    }
-    TreeReader rows = sourceRows();
-    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(newKey);
-    return key ->
-        (identity.fromSource() == null ? List.of(key) : table.sourceKeys(key, trees))
-            .stream()
-                .flatMap(source -> Optional.ofNullable(rows.get(source)).flatMap(newKeys).stream());
-  }
-
-  private static Function<Bytes, Optional<Bytes>> viaKey(RowMapping newKey) {
-    RowCodec codec = new RowCodec(newKey.from());
-    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(newKey);
-    return key -> newKeys.apply(codec.encode(codec.decodeKey(key)));
-  }
-
-  private TreeReader sourceRows() {
-    return trees.open(Objects.requireNonNull(base).sourceRows());
-  }
-
-  private TreeReader keys() {
-    return store.tree(tree, null);
-  }
-
-  void hide(Batch batch, Bytes key) {
-    if (batch.get(tree, key) == null) {
-      batch.write(tree, key, null, Bytes.EMPTY);
+  /** Adds a key to a tree of hidden keys, or gives it a note that says more. */
+  static void hide(Batch batch, TreeId tree, Bytes key, Bytes note) {
+    Bytes present = batch.get(tree, key);
+    if (present == null
+        || HoldNote.decode(note).kind().compareTo(HoldNote.decode(present).kind()) > 0) {
+      batch.write(tree, key, present, note);
     }
   }
 }

@@ -56,6 +56,19 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
         .map(key -> key.reading(layout));
   }
 
+  /** Returns a table as production stored it at a version, unless it has not changed since. */
+  Optional<Table> formerTable(TableId table, long version) {
+    return changes.tailMap(version).values().stream()
+        .flatMap(change -> change.find(table).stream())
+        .findFirst()
+        .map(change ->
+            switch (change) {
+              case TableChange.Altered altered -> altered.before();
+              case TableChange.Dropped dropped -> dropped.before();
+              case TableChange.Created created -> created.after();
+            });
+  }
+
   /** Returns the way from one version to another, which may be the earlier one. */
   Span span(long from, long to) {
     if (from > to) {

@@ -6,6 +6,7 @@ import io.anabranch.branching.read.Trees;
 import io.anabranch.model.row.JoinedCursor;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
@@ -16,8 +17,8 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +31,19 @@ final class OverlaidReader implements TableReader {
   private final boolean hasOwnRows;
   private final boolean hidesRows;
   private final TreeReader hidden;
-  private final @Nullable Set<Bytes> rekeyed;
+  private final @Nullable Predicate<Bytes> rekeyed;
   private final BaseTable base;
   private final PlacedReader baseRows;
   private final Trees trees;
   private final boolean hidesOwnKeys;
+  private final RowIdentity identity;
   private final Function<Bytes, Optional<Bytes>> identities;
 
   /**
    * Opens a table.
    *
-   * @param rekeyed the source keys of the hidden rows, if the overlay's identities cannot be had
-   *     from these rows
+   * @param rekeyed tells the source keys of the hidden rows, if the overlay's identities cannot be
+   *     had from these rows
    */
   OverlaidReader(
       TableId table,
@@ -49,7 +51,7 @@ final class OverlaidReader implements TableReader {
       BaseTable base,
       Trees trees,
       StoreReader store,
-      @Nullable Set<Bytes> rekeyed) {
+      @Nullable Predicate<Bytes> rekeyed) {
     this.rekeyed = rekeyed;
     own = PlacedReader.of(overlay.rows(), table, store);
     hasOwnRows = store.tree(overlay.rows().placement(table).rows(), null).count() > 0;
@@ -59,7 +61,7 @@ final class OverlaidReader implements TableReader {
     this.trees = trees;
     this.table = overlay.rows().schema().table(table);
     baseRows = base.reader(this.table, trees);
-    RowIdentity identity = overlay.identity(table, base);
+    identity = overlay.identity(table, base);
     hidesOwnKeys = identity.isOwnKey();
     identities = hidesRows ? identity.ofSource(base, trees) : _ -> Optional.empty();
   }
@@ -76,6 +78,23 @@ final class OverlaidReader implements TableReader {
   public @Nullable Bytes get(Bytes key) {
     Bytes row = hasOwnRows ? own.get(key) : null;
     return row != null ? row : productionRow(key);
+  }
+
+  @Override
+  public Bytes sourceOf(Bytes key, boolean found) {
+    if (!found || hidesOwnKeys || (hasOwnRows && own.get(key) != null)) {
+      return found ? RowChange.FOUND : Bytes.EMPTY;
+    }
+    return base.sourceKeys(key, trees).stream()
+        .findFirst()
+        .flatMap(hidesRows ? identities : identity.ofSource(base, trees))
+        .map(RowChange::sourceNaming)
+        .orElse(RowChange.FOUND);
+  }
+
+  @Override
+  public boolean keysCanMove() {
+    return !hidesOwnKeys;
   }
 
   /** Returns production's row with this key, unless the branch has replaced or deleted it. */
@@ -119,7 +138,7 @@ final class OverlaidReader implements TableReader {
 
   boolean hidesSource(Bytes sourceKey) {
     return rekeyed != null
-        ? rekeyed.contains(sourceKey)
+        ? rekeyed.test(sourceKey)
         : identities.apply(sourceKey).map(hidden::get).isPresent();
   }
 

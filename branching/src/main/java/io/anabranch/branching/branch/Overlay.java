@@ -5,14 +5,12 @@ import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -33,11 +31,10 @@ public record Overlay(
     Map<TableId, TreeId> hidden,
     @Nullable Backfills noted,
     @Nullable Map<TableId, RowIdentity> identities) {
-  private static final Layout KEYS_ONLY = new Layout(List.of(), List.of());
 
   static Overlay create(ForestDraft draft, Schema schema) {
     Map<TableId, TreeId> hidden = new HashMap<>();
-    schema.tables().forEach(table -> hidden.put(table.id(), draft.root(KEYS_ONLY)));
+    schema.tables().forEach(table -> hidden.put(table.id(), draft.root(HiddenKeys.LAYOUT)));
     return new Overlay(Tables.create(draft, schema), hidden, null, Map.of());
   }
 
@@ -45,7 +42,8 @@ public record Overlay(
     Map<TableId, TreeId> next = new HashMap<>(hidden);
     for (TableChange table : change.tables()) {
       switch (table) {
-        case TableChange.Created(Table after) -> next.put(after.id(), draft.root(KEYS_ONLY));
+        case TableChange.Created(Table after) ->
+            next.put(after.id(), draft.root(HiddenKeys.LAYOUT));
         case TableChange.Dropped(Table before) -> next.remove(before.id());
         case TableChange.Altered(Table before, Table after, RowMapping _) -> {
           next.remove(before.id());
@@ -73,6 +71,12 @@ public record Overlay(
     Map<TableId, RowIdentity> unusual = new HashMap<>(all);
     unusual.values().removeIf(RowIdentity.SHARED_KEY::equals);
     return new Overlay(rows, hidden, noted, unusual);
+  }
+
+  Overlay withHidden(TableId table, TreeId keys) {
+    Map<TableId, TreeId> next = new HashMap<>(hidden);
+    next.put(table, keys);
+    return new Overlay(rows, next, noted, identities);
   }
 
   Overlay withoutIdentities() {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.Placer;
@@ -75,11 +76,35 @@ final class PendingView {
     if (change == null) {
       return new OverlaidReader(table, pending.overlay(), after, trees, store, null);
     }
-    Set<Bytes> rekeyed = new HashSet<>();
-    if (change.ofRow() != null || change.ofKey() != null) {
-      new HiddenKeys(branch, table, store).translate(change, rekeyed::add);
+    return new OverlaidReader(
+        table, pending.overlay(), after, trees, store, rekeyed(table, after, change));
+  }
+
+  private Predicate<Bytes> rekeyed(TableId next, BaseTable after, KeyChange change) {
+    // A table that both sides created gets production's id.
+    TableId table =
+        Maps.filterValues(branch.overlay().hidden(), pending.overlay().hidden(next)::equals)
+            .keySet()
+            .iterator()
+            .next();
+    KeyMove move = pending.moves().get(table);
+    if (move != null && move.isDone()) {
+      TreeReader moved = store.tree(move.keys(), null);
+      Function<Bytes, Optional<Bytes>> identities = move.identity().ofSource(after, trees);
+      // An own row that only shares its new key with a row of production's has not replaced it.
+      return source ->
+          identities
+              .apply(source)
+              .map(moved::get)
+              .filter(note -> !note.equals(HoldNote.OWN_ROW))
+              .isPresent();
     }
-    return new OverlaidReader(table, pending.overlay(), after, trees, store, rekeyed);
+    Set<Bytes> keys = new HashSet<>();
+    if (change.ofRow() != null || change.ofKey() != null) {
+      KeyMover mover = new KeyMover(branch, table, store, change);
+      mover.move(mover.hidden(), (key, _) -> keys.add(key));
+    }
+    return keys::contains;
   }
 
   /** Lists the first misfits. The count stops at the limit too. */

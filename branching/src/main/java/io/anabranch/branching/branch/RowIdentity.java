@@ -5,8 +5,11 @@ import io.anabranch.base.SqlException;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.type.Type;
 import io.anabranch.store.TreeReader;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,35 @@ public record RowIdentity(
   /** The key of whatever production rows the branch reads. */
   static final RowIdentity SOURCE_KEY = new RowIdentity(null, false, null, null);
 
+  /**
+   * Returns whether each key of the branch's has an identity of its own. The texts '2.5' and '2.50'
+   * do not, where production has them as numbers.
+   */
+  boolean followsFromOwnKey() {
+    return fromRow != null
+        && fromRow.readsOnlyKey()
+        && fromRow.values().stream()
+            .allMatch(value -> value instanceof Expr.ColumnRef || !hasEqualForms(value.type()));
+  }
+
+  private static boolean hasEqualForms(Type type) {
+    return switch (type.kind()) {
+      case NUMERIC, CHAR -> type.length() < 0;
+      case REAL, DOUBLE, INTERVAL, JSONB -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns a function from an own row's key and values to its identity, if its key tells that. */
+  BiFunction<Bytes, Bytes, Optional<Bytes>> ofOwnRow() {
+    if (isOwnKey) {
+      return (key, _) -> Optional.of(key);
+    }
+    Function<Bytes, Optional<Bytes>> keys =
+        fromRow != null && followsFromOwnKey() ? keysBy(fromRow) : _ -> Optional.empty();
+    return (_, row) -> keys.apply(row);
+  }
+
   /** Returns a function from the key of one of production's rows to its identity, if it has one. */
   Function<Bytes, Optional<Bytes>> ofSource(BaseTable base, Trees trees) {
     if (fromSource == null) {
@@ -43,12 +75,14 @@ public record RowIdentity(
   /** Returns a function from a row to its key under a mapping, if the row has one there. */
   static Function<Bytes, Optional<Bytes>> keysBy(RowMapping mapping) {
     Translator translator = new Translator(mapping);
-    return row -> {
-      try {
-        return Optional.of(translator.translate(row).key());
-      } catch (SqlException _) {
-        return Optional.empty();
-      }
-    };
+    return row -> translate(translator, row).map(Translator.Translated::key);
+  }
+
+  static Optional<Translator.Translated> translate(Translator translator, Bytes row) {
+    try {
+      return Optional.of(translator.translate(row));
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
   }
 }

@@ -17,9 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a branch shard logs, besides transactions and switches. Applying one twice changes nothing.
- */
+/** What a branch shard logs, besides transactions and switches. Applying one twice does no harm. */
 public sealed interface MirrorCommand {
   /** Changes the rules by which all later entries are applied. */
   @WireTag(0x6be25d)
@@ -91,6 +89,10 @@ public sealed interface MirrorCommand {
   /** Lets clients find a branch that has started. */
   @WireTag(0x3e91d4)
   record Open(DatabaseId branch) implements MirrorCommand {}
+
+  /** Moves the next slice of the hidden keys that a branch's pending switch changes. */
+  @WireTag(0x83f1c9)
+  record MoveKeys(DatabaseId branch) implements MirrorCommand {}
 
   /** Ends a pause. */
   @WireTag(0x69065b)

@@ -49,6 +49,8 @@ public final class MirrorMachine {
           when isNext(new LogEntry(bytes))
               && new LogEntry(bytes).event() instanceof LogEvent.Swapped swapped ->
           data.tables().treesOf(data.tables().pending(swapped.switchId()));
+      case MirrorCommand.MoveKeys(DatabaseId id) when data.branch(id) instanceof Branch branch ->
+          branch.switchTrees();
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
       case MirrorCommand.Built built ->
           awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
@@ -93,6 +95,12 @@ public final class MirrorMachine {
       }
       case MirrorCommand.Resume(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::resume);
+      case MirrorCommand.MoveKeys(DatabaseId id) -> {
+        BranchEntry entry = data.entry(id);
+        if (entry != null && entry.branch() != null) {
+          data.put(batch, entry.with(entry.branch().moveKeys(batch, data.store(), data.history())));
+        }
+      }
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);
       case MirrorCommand.NoteUpdates note ->

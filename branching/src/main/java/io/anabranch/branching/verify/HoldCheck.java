@@ -12,6 +12,7 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
+import java.util.Optional;
 
 /**
  * Checks the own writes' hold on one table: each own row shows and holds its key, and a row of
@@ -49,6 +50,8 @@ record HoldCheck(
           }
           boolean isHidden =
               DerivationCheck.translate(toIdentity, source.value())
+                  // Only the branch's own types may hold the key, as with a value added to an enum.
+                  .or(() -> Optional.of(row).filter(_ -> hidesOwnKeys))
                   .map(named -> hidden.get(named.key()))
                   .isPresent();
           Bytes replacement = own.get(row.key());

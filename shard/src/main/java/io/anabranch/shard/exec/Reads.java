@@ -12,6 +12,7 @@ import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.staging.StagedDatabase;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
@@ -134,16 +135,20 @@ public final class Reads {
     StagedWrites staged = transaction == null ? null : transaction.staging().writes();
     Database database = view.database();
     List<RowChange> concluded = view.concluded();
-    if (staged != null) {
+    StagedRows own = staged == null ? null : new StagedRows(staged, store);
+    if (staged != null && own != null) {
       database = new StagedDatabase(database, staged);
-      var own = new StagedRows(staged, store);
       concluded =
           concluded.stream().filter(change -> own.write(table, change.key()) == null).toList();
+    }
+    TableReader rows = database.table(table, store);
+    if (rows.keysCanMove() && (own != null || !writes.isEmpty())) {
+      rows = new UnmovedRows(rows, compiled.rules().table(), writes.values(), own);
     }
     return new Scan(
         compiled.plan(),
         statement.arguments(),
-        database.table(table, store),
+        rows,
         ownRows(writes, concluded, compiled, statement.arguments()));
   }
 

@@ -14,4 +14,21 @@ public interface TableReader {
 
   /** Returns a cursor whose keys are index entries and whose values are the rows. */
   RowCursor scanIndex(IndexId index, KeyRange range, boolean reverse);
+
+  /**
+   * Returns the source of a change to a row, where rows can change under their locks.
+   *
+   * @param found whether the writer has just found a row under the key
+   */
+  default @Nullable Bytes sourceOf(Bytes key, boolean found) {
+    return null;
+  }
+
+  /**
+   * Returns whether the feed can give a row another key. Then a source names the row itself, and a
+   * transaction may meet a row again that it has written under its earlier key.
+   */
+  default boolean keysCanMove() {
+    return false;
+  }
 }

@@ -119,7 +119,7 @@ public final class NewRows {
     var keys = new ArrayList<Bytes>(rows.size());
     for (Piece.Entry row : rows) {
       keys.add(row.key());
-      packer.add(prefix, row.key(), new RowVersion(origin, true, row.value(), null, null).encode());
+      packer.add(prefix, row.key(), new RowVersion(origin, true, row.value()).encode());
       writtenBytes += row.key().length() + row.value().length();
     }
     lock(section, keys);
@@ -133,7 +133,7 @@ public final class NewRows {
         taken.computeIfAbsent(value.index(), _ -> new ArrayList<>()).add(value.value());
       }
     }
-    Bytes locked = new RowVersion(origin, false, null, null, null).encode();
+    Bytes locked = new RowVersion(origin, false, null).encode();
     taken.forEach((index, values) -> {
       var section = new Section(Section.Kind.UNIQUE_VALUES, index.value());
       Bytes prefix = section.stored(Bytes.EMPTY);

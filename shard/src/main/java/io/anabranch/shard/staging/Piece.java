@@ -42,23 +42,26 @@ public final class Piece {
   /** Adds a lock, unless the transaction has held it since an earlier piece. */
   public void lock(int step, Section section, Bytes key) {
     if (!stored.locks(section, key)) {
-      versions.put(section.stored(key), new RowVersion(origin(step), false, null, null, null));
+      versions.put(section.stored(key), new RowVersion(origin(step), false, null));
       extend(section, key);
     }
   }
 
-  /** Adds a write, whose before image counts only if it is the first of its row. */
+  /** Adds a write, whose before image and source count only if it is the first of its row. */
   public void write(int step, RowChange change, TableRules rules) {
     Section section = Section.rows(change.table());
     Bytes key = change.key();
     Bytes storedKey = section.stored(key);
     RowVersion present = versions.get(storedKey);
     present = present == null ? stored.latest(section, key) : present;
-    Bytes before = present != null && earlier.isWrite(present) ? present.before() : change.before();
+    RowVersion first = present != null && earlier.isWrite(present) ? present : null;
+    Bytes before = first == null ? change.before() : first.before();
+    Bytes source = first == null ? change.source() : first.source();
     Bytes after = change.after();
     versions.put(
         storedKey,
-        new RowVersion(origin(step), true, after, before, keep(section, key, present, step)));
+        new RowVersion(
+            origin(step), true, after, before, keep(section, key, present, step), source));
     extend(section, key);
     writtenBytes += key.length() + (after == null ? 0L : after.length());
     replacedBytes += before == null ? 0 : before.length();

@@ -9,13 +9,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the committed row, whatever the transaction wrote in between
  * @param previous the version that counts if this one is undone
+ * @param source that of the row's first change
  */
 public record RowVersion(
     Origin origin,
     boolean written,
     @Nullable Bytes after,
     @Nullable Bytes before,
-    @Nullable Origin previous) {
+    @Nullable Origin previous,
+    @Nullable Bytes source) {
+
+  /** Makes a version that replaces no row. */
+  RowVersion(Origin origin, boolean written, @Nullable Bytes after) {
+    this(origin, written, after, null, null, null);
+  }
+
   /** The step that made a version, and the piece that brought it to the scratch. */
   public record Origin(int step, int piece) {}
 

@@ -67,6 +67,16 @@ public final class StagedTable implements TableReader {
         : new JoinedCursor(new MappedCursor(own, entry -> rowOf(index, entry)), untouched, reverse);
   }
 
+  @Override
+  public @Nullable Bytes sourceOf(Bytes key, boolean found) {
+    return below.sourceOf(key, found);
+  }
+
+  @Override
+  public boolean keysCanMove() {
+    return below.keysCanMove();
+  }
+
   /** An entry may be that of a version which was replaced or undone. */
   private @Nullable Bytes rowOf(IndexId index, RowCursor entry) {
     Bytes key = entry.value();

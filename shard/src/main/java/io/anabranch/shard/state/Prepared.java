@@ -108,6 +108,7 @@ public record Prepared(
         first.table(),
         first.key(),
         first.before() == null ? second.before() : first.before(),
-        first.after() == null ? second.after() : first.after());
+        first.after() == null ? second.after() : first.after(),
+        first.before() == null ? second.source() : first.source());
   }
 }

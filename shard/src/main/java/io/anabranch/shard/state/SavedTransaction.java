@@ -30,7 +30,8 @@ public record SavedTransaction(
     Reply.@Nullable Failed doom,
     @Nullable Long scratch) {
   /** One version of a row, or its deletion. The row that it replaces is read again. */
-  public record Write(int step, TableId table, Bytes key, @Nullable Bytes row) {}
+  public record Write(
+      int step, TableId table, Bytes key, @Nullable Bytes row, @Nullable Bytes source) {}
 
   /** A lock, and the step that took it. */
   public record HeldLock(int step, LockKey key) {}

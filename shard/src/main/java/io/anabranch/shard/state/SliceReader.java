@@ -137,8 +137,11 @@ final class SliceReader {
       var changes = new ArrayList<RowChange>(slice.rows().size());
       for (StagedRows.History row : slice.rows()) {
         RowVersion version = row.versions().getLast();
-        if (version.before() != null || version.after() != null) {
-          changes.add(new RowChange(row.table(), row.key(), version.before(), version.after()));
+        var change =
+            new RowChange(
+                row.table(), row.key(), version.before(), version.after(), version.source());
+        if (change.hasEffect()) {
+          changes.add(change);
         }
       }
       return new Read(from, changes, slice.next(), slice.bytes() > 2 * size.mostBytes());

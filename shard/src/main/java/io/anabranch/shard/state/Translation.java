@@ -103,15 +103,21 @@ public final class Translation {
         change.before() == null ? null : translateIfFits(alteration, change.before());
     Translator.Translated after =
         change.after() == null ? null : translate(alteration, change.after());
+    Bytes source = change.source();
     if (before != null && after != null && before.key().equals(after.key())) {
-      return List.of(new RowChange(table, after.key(), before.row(), after.row()));
+      return List.of(new RowChange(table, after.key(), before.row(), after.row(), source));
+    }
+    if (source != null && before == null && after == null && keepsKeys(change.table())) {
+      // The row that it deletes has left the key.
+      return List.of(change);
     }
     var parts = new ArrayList<RowChange>(2);
     if (before != null) {
-      parts.add(new RowChange(table, before.key(), before.row(), null));
+      parts.add(new RowChange(table, before.key(), before.row(), null, source));
     }
     if (after != null) {
-      parts.add(new RowChange(table, after.key(), null, after.row()));
+      parts.add(
+          new RowChange(table, after.key(), null, after.row(), before == null ? source : null));
     }
     return parts;
   }

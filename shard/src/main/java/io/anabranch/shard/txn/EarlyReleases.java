@@ -211,7 +211,9 @@ public final class EarlyReleases {
       }
       if (!staged) {
         Bytes kept = after == null ? row : after;
-        next.writer().writes().replace(new RowChange(lost.table(), lost.key(), row, kept));
+        next.writer()
+            .writes()
+            .replace(new RowChange(lost.table(), lost.key(), row, kept, lost.source()));
         row = kept;
       }
     }

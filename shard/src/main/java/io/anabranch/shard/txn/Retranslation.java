@@ -168,7 +168,13 @@ final class Retranslation {
             passedFromPiece.floorEntry(row.versions().getLast().origin().piece()));
     for (RowVersion version : row.versions()) {
       if (version.origin().piece() >= newest.getKey()) {
-        redo(version.origin().step(), row.table(), row.key(), version.after(), newest.getValue());
+        redo(
+            version.origin().step(),
+            row.table(),
+            row.key(),
+            version.after(),
+            version.source(),
+            newest.getValue());
       }
     }
   }
@@ -181,21 +187,27 @@ final class Retranslation {
       }
       RowChange change = write.change();
       int passed = Objects.requireNonNullElse(passedInMemory.remove(write), 0);
-      redo(write.step(), change.table(), change.key(), change.after(), passed);
+      redo(write.step(), change.table(), change.key(), change.after(), change.source(), passed);
     }
     return true;
   }
 
-  private void redo(int step, TableId table, Bytes key, @Nullable Bytes written, int passed) {
+  private void redo(
+      int step,
+      TableId table,
+      Bytes key,
+      @Nullable Bytes written,
+      @Nullable Bytes source,
+      int passed) {
     TableAccess access = access(table, step);
     Bytes row =
         written == null
             ? null
             : CrossedSwaps.translate(swaps.subList(passed, swaps.size()), access.rules(), written);
     if (passedFromPiece.isEmpty()) {
-      access.write(key, access.current(key), row);
+      access.writeAgain(key, row, source);
     } else {
-      access.writeOutOfOrder(key, row);
+      access.writeOutOfOrder(key, row, source);
     }
   }
 

@@ -85,7 +85,10 @@ public final class Saves {
     for (SavedTransaction.Write write : saved.writes()) {
       transaction
           .writes()
-          .put(write.step(), new RowChange(write.table(), write.key(), null, write.row()), 1);
+          .put(
+              write.step(),
+              new RowChange(write.table(), write.key(), null, write.row(), write.source()),
+              1);
     }
     transaction.saveState().inherited(copyOf(transaction, saved));
   }

@@ -3,6 +3,8 @@ package io.anabranch.shard.txn;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.TableId;
@@ -165,7 +167,7 @@ public final class TableAccess {
     if (after == null) {
       return false;
     }
-    transaction.writes().put(step, new RowChange(table, key, before, after), trees);
+    put(key, before, after, committed.table().sourceOf(key, true));
     transaction.wentAhead();
     if (unlogged != null) {
       lines.follow(transaction, row, update);
@@ -232,16 +234,52 @@ public final class TableAccess {
   }
 
   /** Replaces, makes or deletes a locked row. */
-  void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+  private void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     claimUniqueValues(key, before, after);
-    transaction.writes().put(step, new RowChange(table, key, before, after), trees);
+    Bytes source = committed.table().sourceOf(key, before != null);
+    if (source != null && RowChange.namesRow(source)) {
+      claimSource(key, source);
+    }
+    put(key, before, after, source);
+  }
+
+  /** Keeps one row of production's from being replaced under two keys, which would double it. */
+  private void claimSource(Bytes key, Bytes source) {
+    if (transaction.writes().find(table, key) != null
+        || (staged != null && staged.write(table, key) != null)) {
+      return;
+    }
+    LockKey lock = LockKey.unique(transaction.database(), rules.table().primaryKey().id(), source);
+    ShardTransaction holder = transactions.locks().holder(lock);
+    if (holder == null) {
+      transactions.locks().acquire(transaction, lock, step);
+    } else if (holder.writes().find(table, key) == null) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "production has changed the key of a row in \"%s\" that an open transaction has written"
+              .formatted(rules.table().name()));
+    }
+  }
+
+  /** Makes a write again, with the source that it had the first time. */
+  void writeAgain(Bytes key, @Nullable Bytes after, @Nullable Bytes source) {
+    Bytes before = current(key);
+    claimUniqueValues(key, before, after);
+    put(key, before, after, source);
+  }
+
+  /** A bulk load gives its new rows no source. */
+  private void put(
+      Bytes key, @Nullable Bytes before, @Nullable Bytes after, @Nullable Bytes source) {
+    Bytes known = source != null ? source : committed.table().sourceOf(key, false);
+    transaction.writes().put(step, new RowChange(table, key, before, after, known), trees);
   }
 
   /**
    * Makes a write of a large transaction again, perhaps before those of earlier steps. Such a step
    * may turn out to need the same unique value, so the lock is given to the first of all.
    */
-  void writeOutOfOrder(Bytes key, @Nullable Bytes after) {
+  void writeOutOfOrder(Bytes key, @Nullable Bytes after, @Nullable Bytes source) {
     Bytes before = current(key);
     int firstStep =
         Math.min(step, Objects.requireNonNull(transaction.staging().writes()).lowestStep());
@@ -251,7 +289,7 @@ public final class TableAccess {
             ImmutableSet.copyOf(rules.uniqueValues(after)))) {
       transactions.locks().acquire(transaction, lockOf(value), firstStep);
     }
-    transaction.writes().put(step, new RowChange(table, key, before, after), trees);
+    put(key, before, after, source);
   }
 
   /**

@@ -85,7 +85,11 @@ public final class WriteSet {
         .filter(write -> write.step() <= step)
         .map(write ->
             new SavedTransaction.Write(
-                write.step(), write.change().table(), write.change().key(), write.change().after()))
+                write.step(),
+                write.change().table(),
+                write.change().key(),
+                write.change().after(),
+                write.change().source()))
         .toList();
   }
 
@@ -104,7 +108,11 @@ public final class WriteSet {
         previous == null
             ? written
             : new RowChange(
-                written.table(), written.key(), previous.change().before(), written.after());
+                written.table(),
+                written.key(),
+                previous.change().before(),
+                written.after(),
+                previous.change().source());
     memory.add(heapOf(change));
     add(
         new Write(
@@ -174,7 +182,7 @@ public final class WriteSet {
     var changes = new ArrayList<RowChange>(journal.size());
     for (TableWrites rows : latest.values()) {
       for (Write write : rows.inKeyOrder()) {
-        if (write.change().before() != null || write.change().after() != null) {
+        if (write.change().hasEffect()) {
           changes.add(write.change());
         }
       }
@@ -228,7 +236,10 @@ public final class WriteSet {
   }
 
   private static long sizeOf(RowChange change) {
-    return change.key().length() + lengthOf(change.before()) + lengthOf(change.after());
+    return change.key().length()
+        + lengthOf(change.before())
+        + lengthOf(change.after())
+        + lengthOf(change.source());
   }
 
   private static long lengthOf(@Nullable Bytes row) {

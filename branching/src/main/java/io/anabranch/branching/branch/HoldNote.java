@@ -1,0 +1,69 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.base.WireTag;
+import io.anabranch.model.row.Buffer;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowFormat;
+import io.anabranch.model.schema.Layout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is stored with a hidden key. Most have no note, and store no bytes.
+ *
+ * @param version of production's schema, in which the row is
+ * @param row a deleted row, by which its next key is found if production lacks it by then
+ */
+record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row) {
+  /** Why a key is held. Of two reasons the later one is kept. */
+  enum Kind {
+    /** An own row got this key when the keys moved. */
+    @WireTag(0x2c81f0)
+    OWN_ROW,
+    @WireTag(0x7e3a19)
+    WRITTEN,
+    @WireTag(0xa45d62)
+    DELETED,
+    /** The branch inserted it where there was no row, and it has a serial column. */
+    @WireTag(0xd9176b)
+    INSERTED
+  }
+
+  static final Bytes WRITTEN = Bytes.EMPTY;
+  static final Bytes OWN_ROW = new HoldNote(Kind.OWN_ROW, null, null).encode();
+  static final Bytes INSERTED = new HoldNote(Kind.INSERTED, null, null).encode();
+
+  /** A value that is longer than this is not kept, since it is unlikely to become part of a key. */
+  private static final int LONGEST_VALUE = 512;
+
+  static Bytes deleted(long version, Layout layout, Bytes row) {
+    Bytes kept = row.length() <= LONGEST_VALUE ? row : withoutLongValues(layout, row);
+    return new HoldNote(Kind.DELETED, version, kept).encode();
+  }
+
+  static HoldNote decode(Bytes stored) {
+    return stored.length() == 0
+        ? new HoldNote(Kind.WRITTEN, null, null)
+        : Wire.decode(HoldNote.class, stored);
+  }
+
+  private Bytes encode() {
+    return Wire.encode(HoldNote.class, this);
+  }
+
+  private static Bytes withoutLongValues(Layout layout, Bytes row) {
+    var codec = new RowCodec(layout);
+    List<@Nullable Object> values = codec.decode(row);
+    var stored = new Buffer();
+    for (int field = 0; field < values.size(); field++) {
+      stored.clear();
+      RowFormat.put(layout.fields().get(field).type(), values.get(field), stored);
+      if (stored.length() > LONGEST_VALUE) {
+        values.set(field, null);
+      }
+    }
+    return codec.encode(values);
+  }
+}

@@ -1,0 +1,83 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchPlan;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Works out, from production's history, how one version's key of a table gives another's. */
+final class KeyMappings {
+  private record Versions(long from, long to) {}
+
+  private final History history;
+  private final Map<Versions, Span> spans = new HashMap<>();
+
+  KeyMappings(History history) {
+    this.history = history;
+  }
+
+  /** Returns how a row that production stored at one version gives its key at another. */
+  Optional<RowMapping> keyOfFormerRow(Table present, long at, long version) {
+    return keyOf(history.formerTable(present.id(), at).orElse(present), at, version);
+  }
+
+  /** Returns whether the hidden keys are right as they are under the next identity. */
+  boolean keepsBytes(Branch before, FormerTable former, RowIdentity next, long version) {
+    return (former.keepsOwnKey() && next.isOwnKey())
+        || (former.ownKeyChange(next).isEmpty()
+            && nextKey(before, former, version).filter(RowMapping::keepsKey).isPresent());
+  }
+
+  private Optional<RowMapping> nextKey(Branch before, FormerTable former, long version) {
+    return isCreated(before.anchor(), former.table().id())
+        ? Optional.empty()
+        : span(former.version(), version).key(former.table().id(), former.table().layout());
+  }
+
+  /**
+   * A rebase renumbers the values that a branch has added to an enum. Then its own key changes and
+   * production's does not, so production's rows say nothing.
+   */
+  KeyChange change(Branch before, FormerTable former, RowIdentity next, long version) {
+    BaseTable rows = before.base().tables().get(former.table().id());
+    Optional<RowMapping> ofProduction = nextKey(before, former, version);
+    boolean changesRows =
+        former.ownKeyChange(next).isEmpty() || ofProduction.filter(RowMapping::keepsKey).isEmpty();
+    return new KeyChange(
+        rows != null && changesRows ? sourceKey(rows, before.base(), version).orElse(null) : null,
+        former
+            .ownKeyChange(next)
+            .or(() -> ofProduction.filter(RowMapping::readsOnlyKey))
+            .map(key -> key.reading(key.from().keyOnly()))
+            .orElse(null));
+  }
+
+  Optional<RowMapping> formerKey(Branch before, FormerTable former, BaseTable rows, Base base) {
+    return isCreated(before.anchor(), former.table().id())
+        ? Optional.empty()
+        : sourceKey(rows, base, former.version());
+  }
+
+  /** Returns how the production rows of a base give their key at a version. */
+  Optional<RowMapping> sourceKey(BaseTable rows, Base base, long version) {
+    return keyOf(rows.source(), base.productionVersion(), version);
+  }
+
+  Optional<RowMapping> keyOf(Table source, long at, long version) {
+    Layout layout = source.layout();
+    return span(at, version).key(source.id(), layout).map(key -> key.reading(layout));
+  }
+
+  static boolean isCreated(SwitchPlan.Anchor anchor, TableId table) {
+    return anchor.edits().find(table).orElse(null) instanceof TableChange.Created;
+  }
+
+  Span span(long from, long to) {
+    return spans.computeIfAbsent(new Versions(from, to), _ -> history.span(from, to));
+  }
+}

@@ -1,0 +1,196 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.WireTag;
+import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.store.Batch;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.TreeReader;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a pending switch has moved one table's hidden keys to their next identity. They move in
+ * slices before the swap, so that no log entry grows with a branch's writes or with the table.
+ *
+ * @param from the version of production's schema whose key they are
+ * @param to the same afterwards
+ * @param identity what they are afterwards
+ * @param keys the tree that replaces the hidden keys at the swap
+ * @param missing the old keys that no lookup has found
+ * @param late the same, of writes that came too late for the search
+ * @param cursor the key at which the phase goes on
+ * @param scanned the tree that the cursor is of
+ */
+public record KeyMove(
+    long from,
+    long to,
+    RowIdentity identity,
+    TreeId keys,
+    TreeId missing,
+    TreeId late,
+    Phase phase,
+    Bytes cursor,
+    @Nullable TreeId scanned) {
+  /** The steps of a move, in their order. */
+  public enum Phase {
+    @WireTag(0x13c6a8)
+    LOOKUP,
+    @WireTag(0x4f90d1)
+    OWN_ROWS,
+    @WireTag(0x86b23e)
+    SEARCH,
+    @WireTag(0xb05c77)
+    RECALL,
+    @WireTag(0xe7d405)
+    DONE
+  }
+
+  /**
+   * What moves a table's keys, for one task.
+   *
+   * @param ownRows gives the next identity of an own row, if that follows from its key
+   */
+  record Route(KeyMover mover, Function<Bytes, Optional<Bytes>> ownRows) {}
+
+  /** Replicas must agree on these, so a change needs other {@link Rules}. */
+  private static final int KEYS_PER_SLICE = 1_000;
+
+  private static final int ROWS_PER_SLICE = 5_000;
+  private static final int BYTES_PER_SLICE = 4 << 20;
+
+  static KeyMove begin(ForestDraft draft, long from, long to, RowIdentity identity) {
+    return new KeyMove(
+        from,
+        to,
+        identity,
+        draft.root(HiddenKeys.LAYOUT),
+        draft.root(HiddenKeys.LAYOUT),
+        draft.root(HiddenKeys.LAYOUT),
+        Phase.LOOKUP,
+        Bytes.EMPTY,
+        null);
+  }
+
+  boolean isDone() {
+    return phase == Phase.DONE;
+  }
+
+  boolean leads(long oldVersion, long newVersion) {
+    return from == oldVersion && to == newVersion;
+  }
+
+  /** Production's later changes alter how its rows give the same identity. */
+  KeyMove as(RowIdentity next) {
+    return new KeyMove(from, to, next, keys, missing, late, phase, cursor, scanned);
+  }
+
+  List<TreeId> trees() {
+    return List.of(keys, missing, late);
+  }
+
+  /** Does the next slice, and returns the move as it is then. */
+  KeyMove step(Batch batch, StoreReader store, Route route, TreeId ownRows) {
+    KeyMover mover = route.mover();
+    KeyMover.Sink sink = sink(batch);
+    TreeReader unfound = store.tree(missing, null);
+    KeyMover.Rows searched = mover.searched();
+    return switch (phase) {
+      case LOOKUP ->
+          some(
+              mover.hidden(),
+              KEYS_PER_SLICE,
+              (key, note) -> {
+                if (!mover.lookUp(key, note, sink)) {
+                  HiddenKeys.hide(batch, missing, key, note);
+                }
+              });
+      case OWN_ROWS ->
+          some(store.tree(ownRows, null), KEYS_PER_SLICE, (_, row) -> holdOwn(batch, route, row));
+      case SEARCH -> {
+        if (searched == null || (scanned == null && unfound.count() == 0)) {
+          yield nextPhase();
+        }
+        Consumer<Bytes> search = mover.search(searched, sink, key -> forget(batch, key));
+        yield at(searched.tree().equals(scanned) ? cursor : Bytes.EMPTY, searched.tree())
+            .some(searched.reader(), ROWS_PER_SLICE, (_, row) -> search.accept(row));
+      }
+      case RECALL -> some(unfound, KEYS_PER_SLICE, (key, note) -> mover.recall(key, note, sink));
+      case DONE -> this;
+    };
+  }
+
+  /** Moves the hold of a write that is committed meanwhile, since the slices may have passed it. */
+  void follow(Batch batch, Route route, TreeId hidden, Optional<Bytes> held, @Nullable Bytes row) {
+    if (row != null) {
+      holdOwn(batch, route, row);
+    }
+    held.ifPresent(key -> {
+      Bytes note = Objects.requireNonNull(batch.get(hidden, key));
+      if (!route.mover().lookUp(key, note, sink(batch))) {
+        HiddenKeys.hide(batch, phase.compareTo(Phase.SEARCH) < 0 ? missing : late, key, note);
+      }
+    });
+  }
+
+  /** Ends a move that is done, at the swap. */
+  void finish(Batch batch, StoreReader store, KeyMover mover) {
+    mover.move(store.tree(late, null), sink(batch));
+  }
+
+  private KeyMover.Sink sink(Batch batch) {
+    return (key, note) -> HiddenKeys.hide(batch, keys, key, note);
+  }
+
+  private void holdOwn(Batch batch, Route route, Bytes row) {
+    route
+        .ownRows()
+        .apply(row)
+        .ifPresent(key -> HiddenKeys.hide(batch, keys, key, HoldNote.OWN_ROW));
+  }
+
+  private void forget(Batch batch, Bytes key) {
+    Bytes note = batch.get(missing, key);
+    if (note != null) {
+      batch.write(missing, key, note, null);
+    }
+  }
+
+  private KeyMove some(TreeReader tree, int most, BiConsumer<Bytes, Bytes> work) {
+    try (RowCursor entries = tree.scan(new KeyRange(cursor, null), false)) {
+      long bytes = 0;
+      for (int done = 0; entries.next(); done++) {
+        if (done == most || bytes >= BYTES_PER_SLICE) {
+          return at(entries.key(), scanned);
+        }
+        Bytes value = entries.value();
+        bytes += value.length();
+        work.accept(entries.key(), value);
+      }
+    }
+    return nextPhase();
+  }
+
+  private KeyMove at(Bytes key, @Nullable TreeId tree) {
+    return new KeyMove(from, to, identity, keys, missing, late, phase, key, tree);
+  }
+
+  private KeyMove nextPhase() {
+    Phase next =
+        switch (phase) {
+          case LOOKUP -> Phase.OWN_ROWS;
+          case OWN_ROWS -> Phase.SEARCH;
+          case SEARCH -> Phase.RECALL;
+          case RECALL, DONE -> Phase.DONE;
+        };
+    return new KeyMove(from, to, identity, keys, missing, late, next, Bytes.EMPTY, null);
+  }
+}

@@ -1,0 +1,195 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.store.Batch;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.TreeReader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the keys that one table's hidden rows have under another identity. A key is first looked
+ * up, then searched for, and at last taken from its {@link HoldNote}. It is for one task.
+ */
+final class KeyMover {
+  /** Rows of production's, and how each gives its two identities. */
+  record Rows(TreeId tree, TreeReader reader, RowMapping oldKey, RowMapping newKey) {}
+
+  /** Takes each new key, with its note. */
+  interface Sink extends BiConsumer<Bytes, Bytes> {}
+
+  private final TreeReader hidden;
+  private final Function<Bytes, List<Bytes>> lookup;
+  private final @Nullable Rows searched;
+  private final Function<HoldNote, Optional<Bytes>> freeKeys;
+
+  /** Makes one that goes only by the rows that the branch has been reading. */
+  KeyMover(Branch branch, TableId table, StoreReader store, KeyChange change) {
+    this(branch, table, store, change, null, _ -> Optional.empty());
+  }
+
+  /**
+   * Makes one.
+   *
+   * @param later the rows that the branch reads next, if they are of another moment
+   * @param freeKeys gives the new key of a deleted row, unless another row has that
+   */
+  KeyMover(
+      Branch branch,
+      TableId table,
+      StoreReader store,
+      KeyChange change,
+      @Nullable Rows later,
+      Function<HoldNote, Optional<Bytes>> freeKeys) {
+    this.freeKeys = freeKeys;
+    hidden = store.tree(branch.overlay().hidden(table), null);
+    BaseTable base = branch.base().tables().get(table);
+    RowIdentity identity = branch.overlay().identity(table, base);
+    Trees trees = branch.baseTrees(store);
+    RowMapping ofRow = change.ofRow();
+    RowMapping fromSource = identity.fromSource();
+    boolean isOrdered = fromSource == null || identity.isOwnKey();
+    Function<Bytes, List<Bytes>> viaRows =
+        base != null && ofRow != null && isOrdered
+            ? viaRows(base, trees, identity, ofRow)
+            : _ -> List.of();
+    if (change.ofKey() != null) {
+      lookup = viaKey(viaRows, change.ofKey());
+      searched = null;
+    } else if (later != null) {
+      lookup = viaLaterRows(viaRows, later);
+      searched = later.oldKey().keepsKey() ? null : later;
+    } else {
+      lookup = viaRows;
+      searched =
+          isOrdered || base == null || ofRow == null || fromSource == null
+              ? null
+              : new Rows(base.sourceRows(), trees.open(base.sourceRows()), fromSource, ofRow);
+    }
+  }
+
+  /** Gives out the new keys of a hidden key, and returns whether a lookup found any. */
+  boolean lookUp(Bytes key, Bytes note, Sink sink) {
+    List<Bytes> found = lookup.apply(key);
+    found.forEach(next -> sink.accept(next, note));
+    return !found.isEmpty();
+  }
+
+  /** Returns the rows among which the others may be. No tree orders them by the old identity. */
+  @Nullable Rows searched() {
+    return searched;
+  }
+
+  /** Returns what to do with each searched row. It tells a consumer the old keys that it meets. */
+  Consumer<Bytes> search(Rows rows, Sink sink, Consumer<Bytes> met) {
+    Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(rows.oldKey());
+    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(rows.newKey());
+    return row ->
+        oldKeys
+            .apply(row)
+            .ifPresent(key -> {
+              Bytes note = hidden.get(key);
+              if (note != null) {
+                newKeys.apply(row).ifPresent(next -> sink.accept(next, note));
+                met.accept(key);
+              }
+            });
+  }
+
+  /** Gives out the new key of a row that production lacks, if the branch has deleted it. */
+  void recall(Bytes key, Bytes note, Sink sink) {
+    if (!lookUp(key, note, sink)) {
+      freeKeys.apply(HoldNote.decode(note)).ifPresent(next -> sink.accept(next, note));
+    }
+  }
+
+  /** Moves all of some keys at once. */
+  void move(TreeReader keys, Sink sink) {
+    Map<Bytes, Bytes> missing = new LinkedHashMap<>();
+    each(
+        keys,
+        (key, note) -> {
+          if (!lookUp(key, note, sink)) {
+            missing.put(key, note);
+          }
+        });
+    if (searched != null && !missing.isEmpty()) {
+      Consumer<Bytes> search = search(searched, sink, missing::remove);
+      each(searched.reader(), (_, row) -> search.accept(row));
+    }
+    missing.forEach((key, note) -> recall(key, note, sink));
+  }
+
+  /**
+   * Replaces the keys in their own tree. It must have been opened on a snapshot, since a large
+   * batch writes before it commits.
+   */
+  void rewrite(Batch batch, TreeId tree) {
+    each(hidden, (key, note) -> batch.write(tree, key, note, null));
+    move(hidden, (key, note) -> HiddenKeys.hide(batch, tree, key, note));
+  }
+
+  TreeReader hidden() {
+    return hidden;
+  }
+
+  private static void each(TreeReader tree, BiConsumer<Bytes, Bytes> work) {
+    try (RowCursor cursor = tree.scan(KeyRange.ALL, false)) {
+      while (cursor.next()) {
+        work.accept(cursor.key(), cursor.value());
+      }
+    }
+  }
+
+  private static Function<Bytes, List<Bytes>> viaRows(
+      BaseTable base, Trees trees, RowIdentity identity, RowMapping newKey) {
+    TreeReader rows = trees.open(base.sourceRows());
+    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(newKey);
+    return key ->
+        (identity.fromSource() == null ? List.of(key) : base.sourceKeys(key, trees))
+            .stream()
+                .flatMap(source -> Optional.ofNullable(rows.get(source)).flatMap(newKeys).stream())
+                .toList();
+  }
+
+  /** A key keeps no trailing zeros, so a row is the better witness. */
+  private static Function<Bytes, List<Bytes>> viaKey(
+      Function<Bytes, List<Bytes>> viaRows, RowMapping newKey) {
+    RowCodec codec = new RowCodec(newKey.from());
+    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(newKey);
+    return key -> {
+      List<Bytes> found = viaRows.apply(key);
+      return found.isEmpty()
+          ? newKeys.apply(codec.encode(codec.decodeKey(key))).stream().toList()
+          : found;
+    };
+  }
+
+  /** The old rows only say where to look. */
+  private static Function<Bytes, List<Bytes>> viaLaterRows(
+      Function<Bytes, List<Bytes>> viaRows, Rows later) {
+    Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(later.oldKey());
+    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(later.newKey());
+    boolean byOldKey = later.oldKey().keepsKey();
+    return key ->
+        (byOldKey ? List.of(key) : viaRows.apply(key))
+            .stream()
+                .map(later.reader()::get)
+                .filter(row -> row != null && oldKeys.apply(row).equals(Optional.of(key)))
+                .flatMap(row -> newKeys.apply(row).stream())
+                .toList();
+  }
+}

@@ -1,0 +1,177 @@
+package io.anabranch.branching.branch;
+
+import com.google.common.base.Suppliers;
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeDef;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.TreeReader;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each {@link KeyMover} the rows to go by, among those that every replica can read. */
+final class KeyMovers {
+  /** A shared key is taken on within one log entry, so only where that stays below these. */
+  private static final int MOST_KEYS_AT_ONCE = 2_000;
+
+  private static final int MOST_ROWS_AT_ONCE = 20_000;
+
+  private final KeyMappings mappings;
+  private final Store store;
+  private @Nullable Tables beforeSwap;
+
+  KeyMovers(KeyMappings mappings, Store store) {
+    this.mappings = mappings;
+    this.store = store;
+  }
+
+  void swapsFrom(Tables mirror) {
+    beforeSwap = mirror;
+  }
+
+  /** Returns whether a branch that leaves a hold for these rows can read any of their moment. */
+  boolean canRead(BaseTable rows) {
+    return isStored(rows) || beforeSwap != null;
+  }
+
+  boolean movesAtOnce(Branch before, FormerTable former, BaseTable next, boolean leavesHold) {
+    TableId id = former.table().id();
+    long keys = before.overlay().count(id, store);
+    BaseTable rows = before.base().tables().get(id);
+    if (keys == 0 || rows == null || (!leavesHold && former.identity().fromSource() == null)) {
+      return keys <= MOST_KEYS_AT_ONCE;
+    }
+    // The move may have to read one of these.
+    Stream<TreeReader> tables =
+        Stream.concat(
+            Stream.of(before.baseTrees(store).open(rows.sourceRows())),
+            Stream.ofNullable(leavesHold ? laterRows(id, next) : null)
+                .map(tree -> store.tree(tree, null)));
+    return keys <= MOST_KEYS_AT_ONCE && tables.allMatch(tree -> tree.count() <= MOST_ROWS_AT_ONCE);
+  }
+
+  private @Nullable TreeId laterRows(TableId table, BaseTable next) {
+    if (isStored(next)) {
+      return next.sourceRows();
+    }
+    return beforeSwap == null || !beforeSwap.placements().containsKey(table)
+        ? null
+        : beforeSwap.placement(table).rows();
+  }
+
+  KeyMover mover(Branch before, FormerTable former, NextTable next, StoreReader reader) {
+    KeyMover.Rows later = laterRows(before, former, next);
+    return new KeyMover(
+        before,
+        former.table().id(),
+        reader,
+        mappings.change(before, former, next.identity(), next.version()),
+        later,
+        freeKeys(before, former, next, later));
+  }
+
+  /** Returns the rows that the branch reads next, if they tell both of their identities. */
+  private KeyMover.@Nullable Rows laterRows(Branch before, FormerTable former, NextTable next) {
+    BaseTable rows = next.rows();
+    TreeId tree = rows == null || !next.leavesHold() ? null : laterRows(next.table().id(), rows);
+    if (rows == null
+        || tree == null
+        || KeyMappings.isCreated(before.anchor(), former.table().id())) {
+      return null;
+    }
+    // A swap's rows can be read only once it has committed, and its old ones are of the same
+    // moment.
+    Schema old = isStored(rows) ? null : Objects.requireNonNull(beforeSwap).schema();
+    Table source = old == null ? rows.source() : old.table(next.table().id());
+    long at = old == null ? next.base().productionVersion() : old.version();
+    RowMapping oldKey = mappings.keyOf(source, at, former.version()).orElse(null);
+    RowMapping newKey = mappings.keyOf(source, at, next.version()).orElse(null);
+    return oldKey == null || newKey == null
+        ? null
+        : new KeyMover.Rows(tree, store.tree(tree, null), oldKey, newKey);
+  }
+
+  /** Returns a function from a deleted row to its next identity, unless another row has that. */
+  private Function<HoldNote, Optional<Bytes>> freeKeys(
+      Branch before, FormerTable former, NextTable next, KeyMover.@Nullable Rows later) {
+    BaseTable rows = next.rows();
+    if (rows == null) {
+      return _ -> Optional.empty();
+    }
+    Supplier<Predicate<Bytes>> taken =
+        Suppliers.memoize(() -> takenKeys(before, former, next, later));
+    Map<Long, Optional<Function<Bytes, Optional<Bytes>>>> byVersion = new HashMap<>();
+    return note -> {
+      Bytes row = note.row();
+      return row == null
+          ? Optional.empty()
+          : byVersion
+              .computeIfAbsent(
+                  Objects.requireNonNull(note.version()),
+                  at ->
+                      mappings
+                          .keyOfFormerRow(rows.source(), at, next.version())
+                          .map(RowIdentity::keysBy))
+              .flatMap(keys -> keys.apply(row))
+              .filter(key -> !taken.get().test(key));
+    };
+  }
+
+  /** Reads only trees that every replica has. Where none can tell, each key counts as taken. */
+  private Predicate<Bytes> takenKeys(
+      Branch before, FormerTable former, NextTable next, KeyMover.@Nullable Rows later) {
+    BaseTable rows = Objects.requireNonNull(next.rows());
+    BaseTable present = before.base().tables().get(former.table().id());
+    boolean isHeld = before.hold() != null && !next.leavesHold();
+    if (next.identity().fromSource() == null && (isHeld || isStored(rows))) {
+      TreeReader source = next.trees().open(rows.sourceRows());
+      return key -> source.get(key) != null;
+    }
+    if (next.identity().isOwnKey() && next.isBuilt()) {
+      TableReader shown = rows.ownReader(next.table(), next.trees());
+      return key -> shown.get(key) != null;
+    }
+    if (next.identity().isOwnKey() && !next.leavesHold() && present != null) {
+      TableReader shown = present.ownReader(former.table(), before.baseTrees(store));
+      return key -> shown.get(key) != null;
+    }
+    if (later != null && later.reader().count() <= MOST_ROWS_AT_ONCE) {
+      return keysOf(later.reader(), later.newKey())::contains;
+    }
+    return _ -> true;
+  }
+
+  private static Set<Bytes> keysOf(TreeReader rows, RowMapping key) {
+    Function<Bytes, Optional<Bytes>> keys = RowIdentity.keysBy(key);
+    Set<Bytes> all = new HashSet<>();
+    try (RowCursor row = rows.scan(KeyRange.ALL, false)) {
+      while (row.next()) {
+        keys.apply(row.value()).ifPresent(all::add);
+      }
+    }
+    return all;
+  }
+
+  private boolean isStored(BaseTable rows) {
+    return store.forest().trees().get(rows.sourceRows()) instanceof TreeDef.Root root
+        && root.layout().equals(rows.source().layout());
+  }
+}
