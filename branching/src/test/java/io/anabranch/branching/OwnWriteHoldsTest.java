@@ -3,6 +3,7 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
@@ -21,6 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OwnWriteHoldsTest {
   private static final String BY_CODE =
       "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, code)";
+
+  private static final String WIDER =
+      "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id, code)";
 
   private ShardPair pair;
   private DatabaseId branch;
@@ -172,6 +176,56 @@ class OwnWriteHoldsTest {
     pair.await(branch);
     pair.commit(branch, List.of(delete));
     assertShows("1,20,p", "1,10,other");
+  }
+
+  @Test
+  void anInsertUnderAWiderKeyHidesNothing() {
+    pair.ddl(branch, WIDER);
+    pair.put(branch, "1,1,11,own");
+    assertShows("1,1,10,p", "1,1,11,own", "1,2,20,p", "1,3,30,p");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", ALTER v TYPE text USING v || ''"})
+  void aRebaseOntoAWiderKeyHoldsOnlyTheRowsThatWereWritten(String rewrite) {
+    pair.put(branch, "1,1,10,own");
+    pair.delete(branch, "1,2,20,p");
+    pair.alterProduction(WIDER + rewrite);
+    pair.put(PRODUCTION, "1,1,9,p", "1,1,11,p", "1,2,19,p");
+    pair.awaitMirror();
+    pair.until(() -> pair.feeding(branch) != Feeding.CATCHING_UP);
+    pair.rebase(branch);
+    assertShows("1,1,9,p", "1,1,10,own", "1,1,11,p", "1,2,19,p", "1,3,30,p");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a) | 1,3,30,p",
+        "ALTER id TYPE int USING id / 2 | 1,1,30,p"
+      })
+  void aDeletedDuplicateDoesNotHideTheRowThatGetsItsKey(String narrowing, String survivor) {
+    for (DatabaseId side : List.of(branch, PRODUCTION)) {
+      pair.delete(side, "1,1,10,p");
+      pair.delete(side, "1,2,20,p");
+    }
+    pair.await(branch);
+    assertThat(pair.ddl(branch, "ALTER TABLE t " + narrowing)).isEmpty();
+    pair.merge(branch);
+    assertShows(survivor);
+  }
+
+  @Test
+  void aSharedKeyThatIsRevertedLeavesNoTrace() {
+    pair.ddl(branch, BY_CODE);
+    pair.delete(branch, "1,1,10,p");
+    SchemaChange revert = pair.mergeKept(BY_CODE);
+    pair.await(branch);
+    pair.alterProduction(revert);
+    pair.await(branch);
+    pair.put(PRODUCTION, "1,1,11,p", "1,4,10,p");
+    assertShows("1,2,20,p", "1,3,30,p", "1,4,10,p");
   }
 
   @Test

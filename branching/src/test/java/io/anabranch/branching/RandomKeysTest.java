@@ -262,6 +262,10 @@ class RandomKeysTest {
     if (shared && identity != branchKey) {
       identifyBy(branchKey);
       check();
+    } else if (identity != anchorKey
+        && anchorKey == (pausedRows == null ? productionKey : pausedKey)) {
+      identifyBy(anchorKey);
+      check();
     }
   }
 

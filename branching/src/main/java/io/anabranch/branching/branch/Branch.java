@@ -259,7 +259,8 @@ public record Branch(
       KeyMove move = pending == null ? null : pending.moves().get(table);
       if (move != null) {
         KeyMove.Route route =
-            routes.computeIfAbsent(table, _ -> new Identities(history, store).route(this, table));
+            routes.computeIfAbsent(
+                table, _ -> new Identities(history, store).route(batch, this, table));
         move.follow(batch, route, overlay.hidden(table), held, change.after());
       }
     }
@@ -273,7 +274,7 @@ public record Branch(
     for (Table table : schema().tables()) {
       KeyMove move = pending.moves().get(table.id());
       if (move != null && !move.isDone()) {
-        KeyMove.Route route = new Identities(history, store).route(this, table.id());
+        KeyMove.Route route = new Identities(history, store).route(batch, this, table.id());
         Map<TableId, KeyMove> moves = new HashMap<>(pending.moves());
         moves.put(
             table.id(),

@@ -1,13 +1,11 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.ColumnId;
@@ -24,12 +22,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each table's {@link RowIdentity} while one command is applied. An identity moves on in
- * two cases only: at a rebase, and when production and the branch have come to share a new key.
+ * two cases only: at a rebase, and when production and the branch come to share a new key or cease
+ * to.
  */
 final class Identities {
 
@@ -96,18 +94,27 @@ final class Identities {
     boolean leavesHold = before.hold() != null && after.hold() == null;
     long version = version(before, former, after.anchor());
     RowIdentity identity = describe(table, version, after.anchor(), base);
-    if (!identity.isOwnKey()
-        && rows != null
-        && rows.keepsKey()
-        && base.productionVersion() > version
-        && (!leavesHold || movers.canRead(rows))
-        && (former == null || movers.movesAtOnce(before, former, rows, leavesHold))) {
-      version = base.productionVersion();
-      identity = describe(table, version, after.anchor(), base);
+    long anchored = after.anchor().productionVersion();
+    if (rows != null && base.productionVersion() > version) {
+      boolean shares = !identity.isOwnKey() && rows.keepsKey();
+      // A shared key that production gives up again, as by a revert, leaves no trace.
+      boolean returns =
+          identity.version() != null
+              && mappings.sourceKey(rows, base, anchored).filter(RowMapping::keepsKey).isPresent();
+      if ((shares || returns) && mayMove(before, former, rows, leavesHold)) {
+        version = shares ? base.productionVersion() : anchored;
+        identity = describe(table, version, after.anchor(), base);
+      }
     }
     Trees trees = leavesHold ? Trees.live(store) : before.baseTrees(store);
     boolean switched = before.schema().version() != after.schema().version();
     return new NextTable(table, identity, version, base, trees, leavesHold, switched);
+  }
+
+  private boolean mayMove(
+      Branch before, @Nullable FormerTable former, BaseTable rows, boolean leavesHold) {
+    return (!leavesHold || movers.canRead(rows))
+        && (former == null || movers.movesAtOnce(before, former, rows, leavesHold));
   }
 
   /** Makes a table's hidden keys those of its next identity, and returns their tree. */
@@ -133,7 +140,7 @@ final class Identities {
         carriedByRows.add(tree);
       }
       try (Snapshot unchanged = store.snapshot()) {
-        KeyMover mover = movers.mover(before, former, next, unchanged);
+        KeyMover mover = movers.mover(batch, before, former, next, unchanged);
         if (move != null && moved) {
           move.finish(batch, store, mover);
         } else {
@@ -192,7 +199,7 @@ final class Identities {
   }
 
   /** Returns what moves the hidden keys of a table that has a {@link KeyMove}. */
-  KeyMove.Route route(Branch branch, TableId table) {
+  KeyMove.Route route(Batch batch, Branch branch, TableId table) {
     Branch.Pending pending = Objects.requireNonNull(branch.pending());
     KeyMove move = Objects.requireNonNull(pending.moves().get(table));
     Map.Entry<TableId, FormerTable> heir =
@@ -209,13 +216,9 @@ final class Identities {
             pending.live() ? Trees.live(store) : branch.baseTrees(store),
             pending.live() && branch.hold() != null,
             true);
-    Translator translator = new Translator(heir.getValue().change());
-    BiFunction<Bytes, Bytes, Optional<Bytes>> holds = move.identity().ofOwnRow();
+    FormerTable former = heir.getValue();
     return new KeyMove.Route(
-        movers.mover(branch, heir.getValue(), next, store),
-        row ->
-            RowIdentity.translate(translator, row)
-                .flatMap(own -> holds.apply(own.key(), own.row())));
+        movers.mover(batch, branch, former, next, store), former.ownRowsAs(move.identity()));
   }
 
   private static long version(

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.model.change.OneToOne;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Layout;
@@ -52,7 +53,7 @@ final class KeyMappings {
         rows != null && changesRows ? sourceKey(rows, before.base(), version).orElse(null) : null,
         former
             .ownKeyChange(next)
-            .or(() -> ofProduction.filter(RowMapping::readsOnlyKey))
+            .or(() -> ofProduction.filter(OneToOne::keepsKeysApart))
             .map(key -> key.reading(key.from().keyOnly()))
             .orElse(null));
   }

@@ -116,10 +116,10 @@ public record KeyMove(
       case OWN_ROWS ->
           some(store.tree(ownRows, null), KEYS_PER_SLICE, (_, row) -> holdOwn(batch, route, row));
       case SEARCH -> {
-        if (searched == null || (scanned == null && unfound.count() == 0)) {
+        if (searched == null || unfound.count() == 0) {
           yield nextPhase();
         }
-        Consumer<Bytes> search = mover.search(searched, sink, key -> forget(batch, key));
+        Consumer<Bytes> search = mover.search(searched, sink, key -> takeMissing(batch, key));
         yield at(searched.tree().equals(scanned) ? cursor : Bytes.EMPTY, searched.tree())
             .some(searched.reader(), ROWS_PER_SLICE, (_, row) -> search.accept(row));
       }
@@ -157,11 +157,12 @@ public record KeyMove(
         .ifPresent(key -> HiddenKeys.hide(batch, keys, key, HoldNote.OWN_ROW));
   }
 
-  private void forget(Batch batch, Bytes key) {
+  private @Nullable Bytes takeMissing(Batch batch, Bytes key) {
     Bytes note = batch.get(missing, key);
     if (note != null) {
       batch.write(missing, key, note, null);
     }
+    return note;
   }
 
   private KeyMove some(TreeReader tree, int most, BiConsumer<Bytes, Bytes> work) {

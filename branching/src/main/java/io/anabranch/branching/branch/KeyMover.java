@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
@@ -14,10 +15,13 @@ import io.anabranch.store.TreeReader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,24 +32,40 @@ final class KeyMover {
   /** Rows of production's, and how each gives its two identities. */
   record Rows(TreeId tree, TreeReader reader, RowMapping oldKey, RowMapping newKey) {}
 
+  /** What else is known of the row that a key holds. */
+  interface Hints {
+    Hints NONE = new Hints() {};
+
+    /** Returns the new keys that it had when the branch wrote it, if they are known. */
+    default List<Bytes> formerKeys(Bytes key, Bytes note) {
+      return List.of();
+    }
+
+    /** Returns the new key of a deleted row, unless another row has that. */
+    default Optional<Bytes> freeKey(Bytes note) {
+      return Optional.empty();
+    }
+  }
+
   /** Takes each new key, with its note. */
   interface Sink extends BiConsumer<Bytes, Bytes> {}
 
   private final TreeReader hidden;
   private final Function<Bytes, List<Bytes>> lookup;
   private final @Nullable Rows searched;
-  private final Function<HoldNote, Optional<Bytes>> freeKeys;
+  private final Hints hints;
+  private final Supplier<Function<Bytes, Optional<Bytes>>> searchedKeys =
+      Suppliers.memoize(() -> RowIdentity.keysBy(Objects.requireNonNull(searched()).oldKey()));
 
   /** Makes one that goes only by the rows that the branch has been reading. */
   KeyMover(Branch branch, TableId table, StoreReader store, KeyChange change) {
-    this(branch, table, store, change, null, _ -> Optional.empty());
+    this(branch, table, store, change, null, Hints.NONE);
   }
 
   /**
    * Makes one.
    *
    * @param later the rows that the branch reads next, if they are of another moment
-   * @param freeKeys gives the new key of a deleted row, unless another row has that
    */
   KeyMover(
       Branch branch,
@@ -53,8 +73,8 @@ final class KeyMover {
       StoreReader store,
       KeyChange change,
       @Nullable Rows later,
-      Function<HoldNote, Optional<Bytes>> freeKeys) {
-    this.freeKeys = freeKeys;
+      Hints hints) {
+    this.hints = hints;
     hidden = store.tree(branch.overlay().hidden(table), null);
     BaseTable base = branch.base().tables().get(table);
     RowIdentity identity = branch.overlay().identity(table, base);
@@ -81,11 +101,32 @@ final class KeyMover {
     }
   }
 
-  /** Gives out the new keys of a hidden key, and returns whether a lookup found any. */
+  /**
+   * Gives out the new key of a hidden key, and returns whether a lookup found one. Under a wider
+   * key several rows may have the old one, and the write has found only one of them.
+   */
   boolean lookUp(Bytes key, Bytes note, Sink sink) {
     List<Bytes> found = lookup.apply(key);
-    found.forEach(next -> sink.accept(next, note));
+    if (found.size() > 1) {
+      found =
+          Stream.concat(
+                  hints.formerKeys(key, note).stream().filter(found::contains), found.stream())
+              .toList();
+    } else if (searched != null && searched.newKey().keepsKey()) {
+      found =
+          Stream.concat(
+                  found.stream(),
+                  hints.formerKeys(key, note).stream().filter(next -> isAt(next, key)))
+              .toList();
+    }
+    found.stream().findFirst().ifPresent(next -> sink.accept(next, note));
     return !found.isEmpty();
+  }
+
+  private boolean isAt(Bytes newKey, Bytes oldKey) {
+    return Optional.ofNullable(Objects.requireNonNull(searched).reader().get(newKey))
+        .flatMap(searchedKeys.get())
+        .equals(Optional.of(oldKey));
   }
 
   /** Returns the rows among which the others may be. No tree orders them by the old identity. */
@@ -93,18 +134,21 @@ final class KeyMover {
     return searched;
   }
 
-  /** Returns what to do with each searched row. It tells a consumer the old keys that it meets. */
-  Consumer<Bytes> search(Rows rows, Sink sink, Consumer<Bytes> met) {
+  /**
+   * Returns what to do with each searched row. *
+   *
+   * @param takeMissing returns the note of an old key that is still missing, which it is no longer
+   */
+  Consumer<Bytes> search(Rows rows, Sink sink, Function<Bytes, @Nullable Bytes> takeMissing) {
     Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(rows.oldKey());
     Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(rows.newKey());
     return row ->
         oldKeys
             .apply(row)
             .ifPresent(key -> {
-              Bytes note = hidden.get(key);
+              Bytes note = takeMissing.apply(key);
               if (note != null) {
                 newKeys.apply(row).ifPresent(next -> sink.accept(next, note));
-                met.accept(key);
               }
             });
   }
@@ -112,7 +156,7 @@ final class KeyMover {
   /** Gives out the new key of a row that production lacks, if the branch has deleted it. */
   void recall(Bytes key, Bytes note, Sink sink) {
     if (!lookUp(key, note, sink)) {
-      freeKeys.apply(HoldNote.decode(note)).ifPresent(next -> sink.accept(next, note));
+      hints.freeKey(note).ifPresent(next -> sink.accept(next, note));
     }
   }
 

@@ -10,6 +10,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeDef;
@@ -17,6 +18,7 @@ import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -77,7 +79,8 @@ final class KeyMovers {
         : beforeSwap.placement(table).rows();
   }
 
-  KeyMover mover(Branch before, FormerTable former, NextTable next, StoreReader reader) {
+  KeyMover mover(
+      Batch batch, Branch before, FormerTable former, NextTable next, StoreReader reader) {
     KeyMover.Rows later = laterRows(before, former, next);
     return new KeyMover(
         before,
@@ -85,7 +88,7 @@ final class KeyMovers {
         reader,
         mappings.change(before, former, next.identity(), next.version()),
         later,
-        freeKeys(before, former, next, later));
+        new Hints(batch, before, former, next, later));
   }
 
   /** Returns the rows that the branch reads next, if they tell both of their identities. */
@@ -109,19 +112,49 @@ final class KeyMovers {
         : new KeyMover.Rows(tree, store.tree(tree, null), oldKey, newKey);
   }
 
-  /** Returns a function from a deleted row to its next identity, unless another row has that. */
-  private Function<HoldNote, Optional<Bytes>> freeKeys(
-      Branch before, FormerTable former, NextTable next, KeyMover.@Nullable Rows later) {
-    BaseTable rows = next.rows();
-    if (rows == null) {
-      return _ -> Optional.empty();
+  /** Goes by the row in a delete's note, and by the own row that has replaced the held one. */
+  private final class Hints implements KeyMover.Hints {
+    private final Function<Bytes, @Nullable Bytes> ownRow;
+    private final FormerTable former;
+    private final NextTable next;
+    private final Supplier<Predicate<Bytes>> taken;
+    private final Supplier<Function<Bytes, Optional<Bytes>>> ownRows;
+    private final Map<Long, Optional<Function<Bytes, Optional<Bytes>>>> byVersion = new HashMap<>();
+
+    Hints(
+        Batch batch,
+        Branch before,
+        FormerTable former,
+        NextTable next,
+        KeyMover.@Nullable Rows later) {
+      TreeId own = before.overlay().rows().placement(former.table().id()).rows();
+      ownRow = key -> batch.get(own, key);
+      this.former = former;
+      this.next = next;
+      taken = Suppliers.memoize(() -> takenKeys(before, former, next, later));
+      ownRows = Suppliers.memoize(() -> former.ownRowsAs(next.identity()));
     }
-    Supplier<Predicate<Bytes>> taken =
-        Suppliers.memoize(() -> takenKeys(before, former, next, later));
-    Map<Long, Optional<Function<Bytes, Optional<Bytes>>>> byVersion = new HashMap<>();
-    return note -> {
+
+    @Override
+    public List<Bytes> formerKeys(Bytes key, Bytes note) {
+      Optional<Bytes> own =
+          Optional.of(key)
+              .filter(_ -> former.identity().isOwnKey())
+              .map(ownRow)
+              .flatMap(ownRows.get());
+      return Stream.concat(deletedKey(note).stream(), own.stream()).toList();
+    }
+
+    @Override
+    public Optional<Bytes> freeKey(Bytes note) {
+      return deletedKey(note).filter(key -> !taken.get().test(key));
+    }
+
+    private Optional<Bytes> deletedKey(Bytes stored) {
+      HoldNote note = HoldNote.decode(stored);
       Bytes row = note.row();
-      return row == null
+      BaseTable rows = next.rows();
+      return row == null || rows == null
           ? Optional.empty()
           : byVersion
               .computeIfAbsent(
@@ -130,9 +163,8 @@ final class KeyMovers {
                       mappings
                           .keyOfFormerRow(rows.source(), at, next.version())
                           .map(RowIdentity::keysBy))
-              .flatMap(keys -> keys.apply(row))
-              .filter(key -> !taken.get().test(key));
-    };
+              .flatMap(keys -> keys.apply(row));
+    }
   }
 
   /** Reads only trees that every replica has. Where none can tell, each key counts as taken. */
@@ -153,13 +185,21 @@ final class KeyMovers {
       TableReader shown = present.ownReader(former.table(), before.baseTrees(store));
       return key -> shown.get(key) != null;
     }
-    if (later != null && later.reader().count() <= MOST_ROWS_AT_ONCE) {
-      return keysOf(later.reader(), later.newKey())::contains;
+    if (later != null) {
+      return keysOf(later.reader(), later.newKey());
     }
-    return _ -> true;
+    return present == null || next.leavesHold()
+        ? _ -> true
+        : mappings
+            .sourceKey(present, before.base(), next.version())
+            .map(key -> keysOf(before.baseTrees(store).open(present.sourceRows()), key))
+            .orElse(_ -> true);
   }
 
-  private static Set<Bytes> keysOf(TreeReader rows, RowMapping key) {
+  private static Predicate<Bytes> keysOf(TreeReader rows, RowMapping key) {
+    if (rows.count() > MOST_ROWS_AT_ONCE) {
+      return _ -> true;
+    }
     Function<Bytes, Optional<Bytes>> keys = RowIdentity.keysBy(key);
     Set<Bytes> all = new HashSet<>();
     try (RowCursor row = rows.scan(KeyRange.ALL, false)) {
@@ -167,7 +207,7 @@ final class KeyMovers {
         keys.apply(row.value()).ifPresent(all::add);
       }
     }
-    return all;
+    return all::contains;
   }
 
   private boolean isStored(BaseTable rows) {

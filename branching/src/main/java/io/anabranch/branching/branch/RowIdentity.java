@@ -3,6 +3,7 @@ package io.anabranch.branching.branch;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.change.OneToOne;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Expr;
@@ -35,11 +36,12 @@ public record RowIdentity(
 
   /**
    * Returns whether each key of the branch's has an identity of its own. The texts '2.5' and '2.50'
-   * do not, where production has them as numbers.
+   * do not, where production has them as numbers, and nor do the keys that the branch has made
+   * wider.
    */
   boolean followsFromOwnKey() {
     return fromRow != null
-        && fromRow.readsOnlyKey()
+        && OneToOne.keepsKeysApart(fromRow)
         && fromRow.values().stream()
             .allMatch(value -> value instanceof Expr.ColumnRef || !hasEqualForms(value.type()));
   }

@@ -49,8 +49,8 @@ public final class MirrorMachine {
           when isNext(new LogEntry(bytes))
               && new LogEntry(bytes).event() instanceof LogEvent.Swapped swapped ->
           data.tables().treesOf(data.tables().pending(swapped.switchId()));
-      case MirrorCommand.MoveKeys(DatabaseId id) when data.branch(id) instanceof Branch branch ->
-          branch.switchTrees();
+      case MirrorCommand.MoveKeys(DatabaseId id) when data.branch(id) != null ->
+          data.started(id).switchTrees();
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
       case MirrorCommand.Built built ->
           awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
