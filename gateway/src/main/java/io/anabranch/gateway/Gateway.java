@@ -84,9 +84,9 @@ public final class Gateway implements AutoCloseable {
     return listener.port();
   }
 
-  /** Returns why clients cannot log in yet, or null if they can. */
+  /** Returns why clients cannot log in, or null if they can. */
   public @Nullable String problem() {
-    return listener.knowsUsers() ? null : "waiting for the shards to give the list of users";
+    return listener.problem();
   }
 
   @Override

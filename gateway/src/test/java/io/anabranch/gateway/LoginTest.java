@@ -1,5 +1,6 @@
 package io.anabranch.gateway;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -53,13 +54,14 @@ class LoginTest {
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
   private static final int TLS_ALERT = 21;
+  private static MemoryNetwork network;
   private static Supplier<Gateway> starter;
   private Gateway gateway;
 
   @BeforeAll
   static void start(@TempDir Path folder) throws Exception {
     var scheduler = new SystemScheduler();
-    var network = new MemoryNetwork(scheduler);
+    network = new MemoryNetwork(scheduler);
     List<List<NodeId>> shards = List.of(List.of(new NodeId("shard")));
     Transport shard = network.join(new NodeId("shard"), NodeKind.PRODUCTION_SHARD);
     shard.serve(
@@ -128,6 +130,25 @@ class LoginTest {
       connect("production?sslmode=require", "ada", "secret").close();
     }
     assertThat(LISTS_SENT).hasValue(sent);
+  }
+
+  @Test
+  @Timeout(60)
+  void anIdleGatewaySaysWhileItIsCutOff() throws Exception {
+    connect("production?sslmode=require", "ada", "secret").close();
+    assertThat(gateway.problem()).isNull();
+    network.lose((_, _) -> true);
+    try {
+      while (gateway.problem() == null) {
+        Thread.sleep(50);
+      }
+      assertThat(gateway.problem()).contains("no shard has answered");
+    } finally {
+      network.lose((_, _) -> false);
+    }
+    while (gateway.problem() != null) {
+      Thread.sleep(50);
+    }
   }
 
   @Test

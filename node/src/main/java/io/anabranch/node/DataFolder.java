@@ -1,5 +1,11 @@
 package io.anabranch.node;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.TreeMap;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.hash.Hashing;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
@@ -63,30 +69,31 @@ final class DataFolder implements java.io.Closeable {
 
   /**
    * Generations mean something only under the authority that certified them. A damaged one would
-   * shut a sound machine out. 0.2.0 wrote neither authority nor checksum.
+   * shut a sound machine out. 0.2.0 wrote only the entries.
+   *
+   * @param listed the names of all nodes that this node's cluster files have ever had
    */
   private record Addresses(
-      Map<NodeId, AddressBook.Entry> entries, @Nullable Bytes authority, @Nullable Long checksum) {
-    static Addresses of(Map<NodeId, AddressBook.Entry> entries, Bytes authority) {
-      return new Addresses(entries, authority, checksumOf(entries));
+      Map<NodeId, AddressBook.Entry> entries,
+      @Nullable Bytes authority,
+      @Nullable List<String> listed,
+      @Nullable Integer checksum) {
+    static Addresses of(
+        Map<NodeId, AddressBook.Entry> entries, @Nullable Bytes authority, Set<String> listed) {
+      var sorted = new TreeMap<NodeId, AddressBook.Entry>(Comparator.comparing(NodeId::name));
+      sorted.putAll(entries);
+      var bare = new Addresses(sorted, authority, listed.stream().sorted().toList(), null);
+      int checksum = Hashing.crc32c().hashBytes(Wire.encode(Addresses.class, bare).array()).asInt();
+      return new Addresses(sorted, authority, bare.listed, checksum);
+    }
+
+    Set<String> everListed() {
+      return listed == null ? Set.of() : Set.copyOf(listed);
     }
 
     boolean intact() {
-      return checksum == null || checksum == checksumOf(entries);
-    }
-
-    private static long checksumOf(Map<NodeId, AddressBook.Entry> entries) {
-      long sum = 0;
-      for (var entry : entries.entrySet()) {
-        sum +=
-            Hashing.crc32c()
-                .newHasher()
-                .putUnencodedChars(entry.getKey().name())
-                .putBytes(Wire.encode(AddressBook.Entry.class, entry.getValue()).array())
-                .hash()
-                .padToLong();
-      }
-      return sum;
+      return Objects.equals(
+          checksum, authority == null ? null : of(entries, authority, everListed()).checksum);
     }
   }
 
@@ -150,40 +157,38 @@ final class DataFolder implements java.io.Closeable {
 
   /**
    * Returns the file's addresses, except where a later generation has announced itself. What a
-   * folder learned in another cluster is left out, since this node would pass it on to its peers.
+   * folder learned in another cluster is left out, since this node would pass it on to its peers. A
+   * node that the file lacks may be newer than the file, unless an earlier file had it.
    */
-  AddressBook addressBook(ClusterConfig config, Bytes authority, Executor writer)
-      throws IOException {
+  AddressBook addressBook(ClusterConfig config, Bytes authority, Executor writer) {
     Path file = path.resolve("addresses");
     var entries = new HashMap<NodeId, AddressBook.Entry>();
+    var retired = new HashSet<String>();
     // Without a sound file, the peers tell of each replacement again.
     Addresses saved = read(Addresses.class, file).filter(Addresses::intact).orElse(null);
-    if (saved != null) {
-      if (saved.authority == null) {
-        save(file, Addresses.of(saved.entries, authority));
-      }
-      if (saved.authority == null || saved.authority.equals(authority)) {
-        entries.putAll(saved.entries);
-      }
+    boolean foreign = saved != null && saved.authority != null && !saved.authority.equals(authority);
+    if (saved != null && !foreign) {
+      entries.putAll(saved.entries);
+      retired.addAll(saved.everListed());
     }
-
+    var listed = new HashSet<>(retired);
+    for (NodeConfig node : config.nodes()) {
+      listed.add(node.id());
+      retired.remove(node.id());
+    }
+    if (!foreign && (saved == null || !listed.equals(saved.everListed()))) {
+      save(file, Addresses.of(entries, authority, listed));
+    }
     for (NodeConfig node : config.nodes()) {
       entries.merge(
           new NodeId(node.id()),
           new AddressBook.Entry(node.host(), node.port(), node.generation()),
-          (learned, listed) -> learned.generation() > listed.generation() ? learned : listed);
+          (learned, given) -> learned.generation() > given.generation() ? learned : given);
     }
     return new AddressBook(
         entries,
-        changed ->
-            writer.execute(() -> {
-              try {
-                save(file, Addresses.of(changed, authority));
-              } catch (IOException e) {
-                LOG.warn(
-                    "Could not save the new addresses; their nodes will announce them again", e);
-              }
-            }));
+        retired.stream().map(NodeId::new).collect(Collectors.toSet()),
+        changed -> writer.execute(() -> save(file, Addresses.of(changed, authority, listed))));
   }
 
   @Override
@@ -191,8 +196,12 @@ final class DataFolder implements java.io.Closeable {
     lock.close();
   }
 
-  private static void save(Path file, Addresses addresses) throws IOException {
-    DurableFiles.write(file, Wire.encode(Addresses.class, addresses).array());
+  private static void save(Path file, Addresses addresses) {
+    try {
+      DurableFiles.write(file, Wire.encode(Addresses.class, addresses).array());
+    } catch (IOException e) {
+      LOG.warn("Could not save the addresses; their nodes will announce them again", e);
+    }
   }
 
   private void lock() throws IOException {

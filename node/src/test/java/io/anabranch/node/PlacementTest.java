@@ -1,5 +1,9 @@
 package io.anabranch.node;
 
+import io.anabranch.net.tls.Identity;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -182,6 +186,22 @@ class PlacementTest {
     assertThat(again.resolve(config.file()).node(id).generation()).isEqualTo(3);
     assertThatThrownBy(() -> ClusterCredentials.generate(config))
         .hasMessageContaining("has been replaced since");
+  }
+
+  @Test
+  void aGatewayThatIsTakenOutOfTheFileIsRefusedUntilItIsPutBack() throws IOException {
+    Path file = cluster(1, 3, 3).file();
+    String without = Files.readString(file);
+    String with = without + "[[node]]\nid = 'g'\nhost = 'g.test'\ncluster = 'production'\nrole = 'gateway'\n";
+    var gateway = new Identity(new Peer(new NodeId("g"), NodeKind.PRODUCTION_GATEWAY), 1);
+    List<Boolean> refused = new ArrayList<>();
+    for (String text : List.of(without, with, without, without, with)) {
+      ClusterConfig config = ClusterConfig.read(Files.writeString(file, text));
+      try (var data = DataFolder.open(config.node("production-shard0"), Placement.of(config))) {
+        refused.add(data.addressBook(config, Bytes.utf8("own"), Runnable::run).isReplaced(gateway));
+      }
+    }
+    assertThat(refused).containsExactly(false, false, true, true, false);
   }
 
   @Test

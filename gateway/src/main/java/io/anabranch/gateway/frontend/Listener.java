@@ -34,6 +34,10 @@ public final class Listener implements AutoCloseable {
   private static final int SPARE_SOCKETS = 256;
 
   private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
+
+  /** Outlasts two checks and an election, so that a load balancer leaves a sound gateway alone. */
+  private static final Duration CUT_OFF = Duration.ofSeconds(10);
+
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
 
@@ -72,9 +76,16 @@ public final class Listener implements AutoCloseable {
     return server.getLocalPort();
   }
 
-  /** Returns whether the shards have told this gateway who may connect. */
-  public boolean knowsUsers() {
-    return users.isLoaded();
+  /** Returns why clients cannot log in, or null if they can. */
+  public @Nullable String problem() {
+    if (!users.isLoaded()) {
+      return "waiting for the shards to give the list of users";
+    }
+    return isCutOff() ? "no shard has answered for " + CUT_OFF.toSeconds() + " s" : null;
+  }
+
+  private boolean isCutOff() {
+    return users.sinceLastAnswer().compareTo(CUT_OFF) > 0;
   }
 
   /** Stops accepting, and waits a while for open transactions to end. */
@@ -147,14 +158,12 @@ public final class Listener implements AutoCloseable {
   private void watchUsers() {
     while (!server.isClosed()) {
       try {
-        if (!users.isLoaded() || !connections.isEmpty()) {
-          SqlUsers current = users.refresh();
-          connections.values().forEach(connection -> connection.dismissUnlessAmong(current));
-        }
+        SqlUsers current = users.refresh();
+        connections.values().forEach(connection -> connection.dismissUnlessAmong(current));
       } catch (SqlException e) {
         LOG.debug("Cannot read the list of users", e);
       }
-      services.scheduler().sleep(users.isLoaded() ? USER_CHECK_GAP : PAUSE);
+      services.scheduler().sleep(problem() == null ? USER_CHECK_GAP : PAUSE);
     }
   }
 

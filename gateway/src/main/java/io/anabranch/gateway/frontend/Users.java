@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import java.time.Duration;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -22,6 +23,7 @@ final class Users {
   private final Bytes decoyKey = Bytes.wrap(new SecureRandom().generateSeed(32));
   private @Nullable CompletableFuture<SqlUsers> fetching;
   private long knownVersion;
+  private volatile long answeredAtNanos;
   private SqlUsers known = new SqlUsers(0, List.of());
 
   Users(ClusterClient cluster, Scheduler scheduler) {
@@ -32,6 +34,7 @@ final class Users {
   /** Every login asks, so the list travels only when it has changed, and then once for all. */
   SqlUsers refresh() {
     long posted = cluster.noticeVersion();
+    answeredAtNanos = scheduler.nanos();
     // A fetch that was under way may bring an older list, and the one after it cannot.
     for (int fetches = 0; fetches < 2 && !knows(posted); fetches++) {
       scheduler.await(sharedFetch());
@@ -61,6 +64,11 @@ final class Users {
       }
       return known;
     }
+  }
+
+  /** Returns how long ago any shard last answered, once the list is loaded. */
+  Duration sinceLastAnswer() {
+    return Duration.ofNanos(scheduler.nanos() - answeredAtNanos);
   }
 
   synchronized boolean isLoaded() {

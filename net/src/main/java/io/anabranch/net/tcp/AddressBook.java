@@ -1,5 +1,6 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
@@ -32,10 +33,21 @@ public final class AddressBook {
   }
 
   private final Map<NodeId, Entry> entries;
+  private final Set<NodeId> retired;
   private final Consumer<Map<NodeId, Entry>> changes;
 
-  /** The listener hears the whole book after each change, on a network thread. */
   public AddressBook(Map<NodeId, Entry> entries, Consumer<Map<NodeId, Entry>> changes) {
+    this(entries, Set.of(), changes);
+  }
+
+  /**
+   * The listener hears the whole book after each change, on a network thread.
+   *
+   * @param retired the nodes that have been taken out of the cluster, in any generation
+   */
+  public AddressBook(
+      Map<NodeId, Entry> entries, Set<NodeId> retired, Consumer<Map<NodeId, Entry>> changes) {
+    this.retired = Set.copyOf(retired);
     this.entries = new ConcurrentHashMap<>(entries);
     this.changes = changes;
   }
@@ -45,7 +57,7 @@ public final class AddressBook {
   }
 
   Set<NodeId> nodes() {
-    return Set.copyOf(entries.keySet());
+    return Set.copyOf(Sets.difference(entries.keySet(), retired));
   }
 
   /** Returns those of the nodes that have replaced an earlier machine. */
@@ -55,9 +67,11 @@ public final class AddressBook {
             entries, node -> nodes.contains(node.getKey()) && node.getValue().generation > 1));
   }
 
-  boolean isReplaced(Identity identity) {
+  /** Returns whether a certificate no longer admits its holder. */
+  public boolean isReplaced(Identity identity) {
     Entry known = entries.get(identity.peer().id());
-    return known != null && known.generation > identity.generation();
+    return retired.contains(identity.peer().id())
+        || (known != null && known.generation > identity.generation());
   }
 
   synchronized void learn(NodeId id, Entry announced) {

@@ -186,7 +186,14 @@ public final class Families {
             .map(file -> Path.of(file.path(), file.fileName()))
             .toList();
     rocks.trash().expect(files);
-    db.dropColumnFamily(handle);
+    try {
+      db.dropColumnFamily(handle);
+    } catch (RocksDBException e) {
+      // RocksDB drops the family, and then rewrites a file of options that nothing reads.
+      if (listedIn(Path.of(db.getName())).contains(family)) {
+        throw e;
+      }
+    }
     handles.remove(family);
     handle.close();
     return true;

@@ -31,7 +31,7 @@ final class Format {
 
   static final byte UNCOMPRESSED = 0;
   static final byte LZ4_COMPRESSED = 4;
-  static final LZ4Factory LZ4 = LZ4Factory.nativeInstance();
+  static final LZ4Factory LZ4 = Lz4Library.load();
 
   /** Each key of a data block ends in its sequence number, shifted over one byte for its kind. */
   static final int TAG_BYTES = Long.BYTES;
