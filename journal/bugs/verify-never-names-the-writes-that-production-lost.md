@@ -14,5 +14,4 @@ dropped, which the manual already asked for.
 
 **Test.** The script, which the checks run.
 
-**Left open.** The finding is kept in the leader's memory. A new leader finds it again, unless production has meanwhile trimmed its log past the mirror, and
-then seeds again. A `branch wait` in the moment before the feed's next read can still pass.
+**Left open.** A `branch wait` in the moment before the feed's next read can still pass.

@@ -5,7 +5,7 @@ Trigger: production's only replica is started on an older copy by mistake, takes
 Right: the branch is fed again, since nothing is lost; and while the older copy runs, `merge apply` ends.
 The control's copy is of the latest folder.
 
-Status: open
+Status: fixed
 """
 
 import shutil

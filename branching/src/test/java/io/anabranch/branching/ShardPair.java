@@ -72,7 +72,7 @@ final class ShardPair implements AutoCloseable {
   private final Map<DatabaseId, SwitchPlan.Anchor> anchors = new HashMap<>();
   private boolean defersBuilds;
   private Runnable beforeSwap;
-  final LoneShard production;
+  LoneShard production;
   final LoneShard branches;
 
   /** Returns a pair whose plans, like those of the last release, copy every table that changes. */
@@ -93,16 +93,7 @@ final class ShardPair implements AutoCloseable {
     this.keepsRows = keepsRows;
     Topology topology =
         new Topology(List.of(List.of(PRODUCTION_NODE)), List.of(List.of(BRANCH_NODE)), List.of());
-    production =
-        new LoneShard(
-            scheduler,
-            storage,
-            folder.resolve("p"),
-            host ->
-                new ProductionRole(
-                    host,
-                    network.join(PRODUCTION_NODE, NodeKind.PRODUCTION_SHARD),
-                    new LogRetention(1L << 30, Duration.ofDays(1))));
+    startProduction(folder.resolve("p"));
     branches =
         new LoneShard(
             scheduler,
@@ -111,6 +102,25 @@ final class ShardPair implements AutoCloseable {
             host ->
                 new BranchRole(host, network.join(BRANCH_NODE, NodeKind.BRANCH_SHARD), topology),
             upgraded);
+  }
+
+  void startProduction(Path folder) {
+    production =
+        new LoneShard(
+            scheduler,
+            storage,
+            folder,
+            host ->
+                new ProductionRole(
+                    host,
+                    network.join(PRODUCTION_NODE, NodeKind.PRODUCTION_SHARD),
+                    new LogRetention(1L << 30, Duration.ofDays(1))));
+  }
+
+  void stopProduction() {
+    production.store().flush();
+    production.close();
+    network.leave(PRODUCTION_NODE);
   }
 
   <R> R ask(Request<R> request) {

@@ -1,11 +1,5 @@
 package io.anabranch.node;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.TreeMap;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.hash.Hashing;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
@@ -25,12 +19,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,7 +166,8 @@ final class DataFolder implements java.io.Closeable {
     var retired = new HashSet<String>();
     // Without a sound file, the peers tell of each replacement again.
     Addresses saved = read(Addresses.class, file).filter(Addresses::intact).orElse(null);
-    boolean foreign = saved != null && saved.authority != null && !saved.authority.equals(authority);
+    boolean foreign =
+        saved != null && saved.authority != null && !saved.authority.equals(authority);
     if (saved != null && !foreign) {
       entries.putAll(saved.entries);
       retired.addAll(saved.everListed());

@@ -1,9 +1,5 @@
 package io.anabranch.node;
 
-import io.anabranch.net.tls.Identity;
-import io.anabranch.net.NodeKind;
-import io.anabranch.net.Peer;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,11 +11,15 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.AddressBook;
+import io.anabranch.net.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -192,7 +192,8 @@ class PlacementTest {
   void aGatewayThatIsTakenOutOfTheFileIsRefusedUntilItIsPutBack() throws IOException {
     Path file = cluster(1, 3, 3).file();
     String without = Files.readString(file);
-    String with = without + "[[node]]\nid = 'g'\nhost = 'g.test'\ncluster = 'production'\nrole = 'gateway'\n";
+    String with =
+        without + "[[node]]\nid = 'g'\nhost = 'g.test'\ncluster = 'production'\nrole = 'gateway'\n";
     var gateway = new Identity(new Peer(new NodeId("g"), NodeKind.PRODUCTION_GATEWAY), 1);
     List<Boolean> refused = new ArrayList<>();
     for (String text : List.of(without, with, without, without, with)) {

@@ -57,6 +57,17 @@ class StoreFoldersTest {
   }
 
   @Test
+  void aStoreThatHasLostItsCurrentFileIsSetAsideWithItsTables() throws IOException {
+    Files.delete(snapshot.resolve("CURRENT"));
+    String[] files = snapshot.toFile().list((_, name) -> name.endsWith(".sst"));
+    Files.move(snapshot, parent.resolve("store-2"));
+    try (Store store = folders.open()) {
+      assertThat(store.appliedIndex()).isEqualTo(APPLIED);
+    }
+    assertThat(parent.resolve("damaged-store").toFile().list()).contains(files);
+  }
+
+  @Test
   void aStoreThatWasGivenUpIsNotUsedAfterARestart() throws IOException {
     DurableFiles.delete(snapshot);
     folders.markDiscarded();

@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +75,7 @@ public final class Feeder {
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException problem;
-  private volatile @Nullable String divergence;
+  private volatile boolean diverged;
   private @Nullable Trial trial;
   private boolean offTheLog;
   private long seedWellAtNanos;
@@ -101,6 +102,7 @@ public final class Feeder {
   }
 
   public void stateChanged() {
+    diverged = host.data().diverged();
     watch.stateChanged();
     promoter.review();
   }
@@ -128,7 +130,7 @@ public final class Feeder {
 
   public @Nullable String problem() {
     RuntimeException present = problem;
-    return present == null ? divergence : String.valueOf(present.getMessage());
+    return diverged ? divergence() : present == null ? null : String.valueOf(present.getMessage());
   }
 
   /** Throws if waiting will not bring a seed. */
@@ -141,14 +143,18 @@ public final class Feeder {
 
   /** Throws if the mirror holds writes that production has lost, so that its positions mislead. */
   public void requireSameHistory() {
-    String present = divergence;
-    if (present != null) {
-      throw new SqlException(SqlState.DATA_CORRUPTED, present);
+    if (diverged) {
+      throw new SqlException(SqlState.DATA_CORRUPTED, divergence());
     }
   }
 
+  private String divergence() {
+    return "production shard %d has lost writes that its mirror holds, so no branch is fed. 'anabranch branch verify' names the rows. Drop every branch, and the next one copies production afresh"
+        .formatted(host.shard().shard());
+  }
+
   public boolean diverged() {
-    return divergence != null;
+    return diverged;
   }
 
   /**
@@ -193,7 +199,6 @@ public final class Feeder {
     Optional<FeedRequests.Checkpoint> faster = fasterLender(view.mirror().seed());
     if (!view.mirror().wanted()) {
       problem = null;
-      divergence = null;
       host.awaitOnLoop(() ->
           host.waiters()
               .until(() -> stopped || host.data().mirror().wanted(), Duration.ofSeconds(10)));
@@ -277,7 +282,6 @@ public final class Feeder {
     writer.log(new MirrorCommand.BeginSeed(checkpoint, missed));
     Failpoints.reach("seed.begun");
     offTheLog = false;
-    divergence = null;
     meeting = null;
     writer.reseeded();
     seedWellAtNanos = host.scheduler().nanos();
@@ -287,7 +291,7 @@ public final class Feeder {
     boolean seeding = view.mirror().seed() != null;
     LogTail received = view.feed().received();
     long applied = view.feed().applied().position();
-    if (divergence != null) {
+    if (diverged) {
       holdStill(received);
       return;
     }
@@ -364,12 +368,9 @@ public final class Feeder {
     if (host.onLoop(() -> host.data().mirror().seed() != null)) {
       fallOff("production's log does not continue position " + received.position());
     }
-    String found =
-        "production shard %d has lost writes that its mirror holds, so no branch is fed. 'anabranch branch verify' names the rows. Drop every branch, and the next one copies production afresh"
-            .formatted(host.shard().shard());
-    divergence = found;
     meeting = null;
-    throw new SqlException(SqlState.DATA_CORRUPTED, found);
+    writer.log(new MirrorCommand.Diverged(true));
+    throw new SqlException(SqlState.DATA_CORRUPTED, divergence());
   }
 
   /** Lets verifications compare, and goes on only if production gets its own history back. */
@@ -377,14 +378,18 @@ public final class Feeder {
     for (var wanted = meetingsWanted.peek(); wanted != null; wanted = meetingsWanted.peek()) {
       keep(new Meeting(production.ask(new FeedRequests.Pin()), wanted));
     }
-    FeedRequests.LogPage page = production.readLog(received.position() + 1, Duration.ZERO);
-    if (page.run().entries().stream()
-        .limit(1)
-        .anyMatch(first -> first.intact() && first.follows(received))) {
-      divergence = null;
+    if (entryAt(received.position() + 1).anyMatch(next -> next.follows(received))
+        || entryAt(received.position()).anyMatch(last -> last.tail().equals(received))) {
+      writer.log(new MirrorCommand.Diverged(false));
     } else {
       host.scheduler().sleep(IDLE_WAIT);
     }
+  }
+
+  private Stream<LogEntry> entryAt(long position) {
+    return production.readLog(position, Duration.ZERO).run().entries().stream()
+        .limit(1)
+        .filter(LogEntry::intact);
   }
 
   private FeedRequests.LogPage read(long from, Duration wait) {

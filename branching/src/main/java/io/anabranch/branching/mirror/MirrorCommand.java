@@ -40,6 +40,10 @@ public sealed interface MirrorCommand {
   @WireTag(0x5ec4ed)
   record SeedSecured(long generation) implements MirrorCommand {}
 
+  /** Notes that production's log has ceased to continue the mirror, or does so again. */
+  @WireTag(0xd1fe26)
+  record Diverged(boolean diverged) implements MirrorCommand {}
+
   /** Keeps entries that cannot be applied yet, so that production may trim them. */
   @WireTag(0xc811ad)
   record Spool(LogRun run) implements MirrorCommand {}

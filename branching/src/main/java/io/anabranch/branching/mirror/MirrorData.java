@@ -47,6 +47,7 @@ public final class MirrorData {
   private static final MetaKey<LostRows> LOST = MetaKey.named("lost", LostRows.class);
   private static final MetaKey<FeedPosition> FEED = MetaKey.named("feed", FeedPosition.class);
   private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
+  private static final MetaKey<Done> DIVERGED = MetaKey.named("diverged", Done.class);
   private static final MetaKey<Done> DROPPED = MetaKey.named("dropped", Done.class);
   private static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
 
@@ -58,6 +59,7 @@ public final class MirrorData {
   private @Nullable Parts parts;
   private @Nullable Adoption adoption;
   private LostRows lost;
+  private boolean diverged;
   private Rules rules;
 
   public MirrorData(Store store) {
@@ -69,6 +71,7 @@ public final class MirrorData {
     parts = PARTS.read(store).orElse(null);
     adoption = ADOPTION.read(store).orElse(null);
     lost = LOST.read(store).orElse(LostRows.NONE);
+    diverged = DIVERGED.read(store).isPresent();
     rules = RULES.read(store).orElse(Rules.FIRST);
   }
 
@@ -110,6 +113,11 @@ public final class MirrorData {
    */
   public BuildQuorum seedQuorum() {
     return mirror.tables() == null ? BuildQuorum.SERVING_REPLICA : BuildQuorum.MAJORITY;
+  }
+
+  /** Returns whether the mirror holds writes that production has lost. */
+  public boolean diverged() {
+    return diverged;
   }
 
   public LostRows lost() {
@@ -207,6 +215,15 @@ public final class MirrorData {
     ADOPTION.delete(batch);
     lost = LostRows.NONE;
     LOST.delete(batch);
+  }
+
+  void setDiverged(Batch batch, boolean now) {
+    if (now) {
+      DIVERGED.write(batch, Done.DONE);
+    } else if (diverged) {
+      DIVERGED.delete(batch);
+    }
+    diverged = now;
   }
 
   void forgetParts(Batch batch) {

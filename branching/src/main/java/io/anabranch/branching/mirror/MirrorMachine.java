@@ -70,6 +70,8 @@ public final class MirrorMachine {
           data.put(batch, adoption.asSecured());
         }
       }
+      case MirrorCommand.Diverged(boolean diverged) ->
+          data.setDiverged(batch, diverged && data.mirror().wanted());
       case MirrorCommand.Spool(LogRun run) -> spool(batch, run.entries());
       case MirrorCommand.ApplyCommits(LogRun run) -> applyCommits(batch, run.entries());
       case MirrorCommand.BeginParts begin -> beginParts(batch, begin);
@@ -137,6 +139,7 @@ public final class MirrorMachine {
       data.forgetHistory(batch);
       data.forgetSeeds(batch);
       data.forgetParts(batch);
+      data.setDiverged(batch, false);
       data.put(batch, MirrorData.FeedPosition.START);
       reshape(
           batch,
@@ -152,6 +155,7 @@ public final class MirrorMachine {
       return;
     }
     clearSpool(batch);
+    data.setDiverged(batch, false);
     begin.history().forEach((version, change) -> data.remember(batch, version, change));
     data.put(batch, new MirrorData.FeedPosition(data.feed().applied(), begin.checkpoint().tail()));
     reshape(

@@ -13,10 +13,12 @@ import io.anabranch.store.StoreReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A branch whose seed is not secured, or whose rows this replica has lost. It reads nothing that is
- * lost, and holds back a switch that the seed's state does not allow yet.
+ * A branch whose seed is not secured, whose rows this replica has lost, or whose mirror has
+ * diverged. It reads nothing that is lost, and holds back a switch that the seed's state does not
+ * allow yet.
  */
-public record GuardedDatabase(Database below, Branch branch, LostRows lost, boolean maySwitch)
+public record GuardedDatabase(
+    Database below, Branch branch, LostRows lost, boolean maySwitch, boolean diverged)
     implements ForwardingDatabase {
   /** Returns the database itself if it needs no guard. */
   public static Database of(Database database, Branch branch, MirrorData data) {
@@ -27,9 +29,9 @@ public record GuardedDatabase(Database below, Branch branch, LostRows lost, bool
         (data.isSecured() || !switchesToOwnKey(branch))
             && !lost.mirror()
             && (!empty || (pending != null && pending.live()));
-    return maySwitch && !empty && !lost.hiddenKeysOf(branch)
+    return maySwitch && !empty && !lost.hiddenKeysOf(branch) && !data.diverged()
         ? database
-        : new GuardedDatabase(database, branch, lost, maySwitch);
+        : new GuardedDatabase(database, branch, lost, maySwitch, data.diverged());
   }
 
   /**
@@ -53,5 +55,12 @@ public record GuardedDatabase(Database below, Branch branch, LostRows lost, bool
   @Override
   public boolean switchPlanned() {
     return maySwitch && below.switchPlanned();
+  }
+
+  @Override
+  public @Nullable String standstill() {
+    return diverged
+        ? "production has lost writes that the mirror holds, so no branch is fed"
+        : null;
   }
 }

@@ -1,6 +1,5 @@
 package io.anabranch.gateway.frontend;
 
-import java.time.Duration;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -11,6 +10,7 @@ import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

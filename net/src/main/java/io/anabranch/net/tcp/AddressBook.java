@@ -1,7 +1,7 @@
 package io.anabranch.net.tcp;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
 import java.net.InetSocketAddress;

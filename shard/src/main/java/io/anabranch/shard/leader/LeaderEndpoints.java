@@ -1,6 +1,7 @@
 package io.anabranch.shard.leader;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -24,6 +25,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
+import io.anabranch.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -254,7 +256,13 @@ public final class LeaderEndpoints {
             new SwitchRequests.Sizes(
                 leader.term.database(request.database()).sizes(shard.store()),
                 shard.store().freeDiskBytes(),
-                shard.scheduler().budget().processors()));
+                shard.scheduler().budget().processors()))
+        .exceptionallyCompose(failure ->
+            // The caller asks again, and a replica with a sound disk will lead by then.
+            CompletableFuture.failedFuture(
+                Futures.cause(failure) instanceof StoreException && !shard.peers().isEmpty()
+                    ? new CallException.NotDelivered(shard.report(failure).getMessage())
+                    : failure));
   }
 
   private void serveCuts(Set<NodeKind> catalog) {

@@ -11,6 +11,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One database on this shard between two applied commands. It is immutable, so any thread may use
@@ -36,6 +37,11 @@ public interface Database {
 
   /** Returns false while the pending switch cannot name its trees yet, or may not read them. */
   boolean switchPlanned();
+
+  /** Says why waiting will not make a switch {@linkplain #switchPlanned planned}, if so. */
+  default @Nullable String standstill() {
+    return null;
+  }
 
   /** Returns whether queries on the table must warn of misfits. */
   boolean hasMisfits(TableId table, StoreReader store);

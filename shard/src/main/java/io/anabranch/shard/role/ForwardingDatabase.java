@@ -11,6 +11,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A database that answers as another does, but for the methods that it overrides. */
 public interface ForwardingDatabase extends Database {
@@ -44,6 +45,11 @@ public interface ForwardingDatabase extends Database {
   @Override
   default boolean switchPlanned() {
     return below().switchPlanned();
+  }
+
+  @Override
+  default @Nullable String standstill() {
+    return below().standstill();
   }
 
   @Override

@@ -77,7 +77,7 @@ final class Readiness {
     Database database = term.database(key.database());
     Store store = term.shard().store();
     if (!database.switchPlanned()) {
-      return Phase.BUILDING;
+      return database.standstill() == null ? Phase.BUILDING : Phase.FAILED;
     }
     Set<TreeId> trees = database.switchTrees(plan(key));
     if (!Trees.complete(store, trees)) {
@@ -122,6 +122,8 @@ final class Readiness {
     String failure =
         phase == Phase.FAILED
             ? Trees.failure(store, trees)
+                .or(() ->
+                    Optional.ofNullable(database.switchPlanned() ? null : database.standstill()))
                 .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
             : null;
     TreeProgress built = outlook.progress();

@@ -124,7 +124,10 @@ public final class Rocks implements AutoCloseable {
   private static List<Long> familiesIn(Path folder) throws RocksDBException {
     Set<Long> numbers =
         new TreeSet<>(List.of(Space.RECORDS_FAMILY, Space.LOG_FAMILY, Space.SHARED_FAMILY));
-    if (Files.exists(folder.resolve("CURRENT"))) {
+    // RocksDB would start a new database in a folder that has lost this file, and delete the
+    // tables.
+    if (Files.exists(folder.resolve("CURRENT"))
+        || Folders.list(folder).stream().anyMatch(file -> file.toString().endsWith(".sst"))) {
       Families.requireManifest(folder);
       numbers.addAll(Families.listedIn(folder));
     }
