@@ -42,6 +42,9 @@ import java.util.stream.Stream;
 
 /** All that a replica does only while it leads, put together for one term. */
 public final class Leader {
+  /** A stopping node takes this much longer at most. */
+  private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(3);
+
   /** How long a gateway may go on retrying a commit and still learn its outcome. */
   private static final Duration RECEIPT_LIFE = Duration.ofMinutes(10);
 
@@ -103,8 +106,27 @@ public final class Leader {
 
   /** Saves the open transactions for the next leader, or declines the handover. */
   public CompletableFuture<Boolean> beforeHandOver(StateMachine.HandoverCause cause) {
-    return track(switches.handOver(cause, () -> succession.prepare(cause)))
-        .exceptionally(_ -> true);
+    Supplier<CompletableFuture<Boolean>> prepare =
+        () -> switches.handOver(cause, () -> succession.prepare(cause));
+    boolean harmsWrites =
+        cause == StateMachine.HandoverCause.TROUBLE || cause == StateMachine.HandoverCause.SLOWNESS;
+    return track(harmsWrites ? prepare.get() : inTurn(prepare)).exceptionally(_ -> true);
+  }
+
+  /**
+   * When a node stops or comes back, all its shards move at once, and writes would wait for the
+   * whole crowd of elections. So a handover keeps one of the node's turns until the term ends.
+   */
+  private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> prepare) {
+    var admitted = new CompletableFuture<Void>();
+    CompletableFuture<Boolean> consent = admitted.thenCompose(_ -> prepare.get());
+    term.inTurn(
+        HANDOVER_PATIENCE,
+        () -> {
+          admitted.complete(null);
+          return consent.thenCompose(given -> given ? new CompletableFuture<Boolean>() : consent);
+        });
+    return consent;
   }
 
   public boolean switching() {

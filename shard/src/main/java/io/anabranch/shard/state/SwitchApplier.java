@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.model.change.Footprint;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The transitions of a {@link SwitchRecord}. Each checks its own condition, so a command that was
@@ -88,12 +90,13 @@ final class SwitchApplier {
     if (plan.overlap() == null && !overtaken) {
       return all.active().isEmpty() && plan.fromVersion() == schema.version();
     }
-    Footprint footprint = Footprint.of(plan.change());
+    // Writes wait for this entry, and the footprint of many tables takes long to work out.
+    Supplier<Footprint> footprint = Suppliers.memoize(() -> Footprint.of(plan.change()));
     return plan.fromVersion() <= schema.version()
         && (plan.fromVersion() == schema.version() || plan.change().startsFrom(schema))
         && all.supersededBy(begin.switchId(), plan).isEmpty()
         && all.active().stream()
-            .noneMatch(other -> footprint.overlaps(Footprint.of(other.change())));
+            .noneMatch(other -> footprint.get().overlaps(Footprint.of(other.change())));
   }
 
   private static SwitchRecord pause(SwitchRecord present, ShardCommand.Pause pause) {

@@ -49,7 +49,8 @@ public final class Switches {
   private final Transactions transactions;
   private final Readiness readiness;
   private final Riders riders;
-  private final SwitchTurns turns;
+  private final SwitchTurns begins;
+  private final SwitchTurns commits;
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<DatabaseId, CompletableFuture<Void>> arming = new HashMap<>();
   private int handovers;
@@ -65,7 +66,8 @@ public final class Switches {
       Riders riders) {
     this.riders = riders;
     this.term = term;
-    this.turns = new SwitchTurns(term);
+    this.begins = new SwitchTurns(term);
+    this.commits = new SwitchTurns(term);
     this.gates = gates;
     this.cuts = cuts;
     this.transactions = transactions;
@@ -75,8 +77,9 @@ public final class Switches {
 
   public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
     term.database(request.database());
-    return turns.take(
-        request, () -> prepare(request.plan()).thenCompose(_ -> beginPrepared(request)));
+    return begins.take(
+        new SwitchKey(request.database(), request.switchId()),
+        () -> prepare(request.plan()).thenCompose(_ -> beginPrepared(request)));
   }
 
   /**
@@ -238,7 +241,8 @@ public final class Switches {
   /** Production takes no turn: once one shard has swapped, writes wait for the others to. */
   public CompletableFuture<Progress> finish(SwitchRequests.Finish request) {
     return request.outcome() == Outcome.COMMIT && !request.database().equals(DatabaseId.PRODUCTION)
-        ? turns.take(request, () -> finishNow(request))
+        ? commits.take(
+            new SwitchKey(request.database(), request.switchId()), () -> finishNow(request))
         : finishNow(request);
   }
 

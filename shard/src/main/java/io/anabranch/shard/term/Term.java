@@ -6,6 +6,8 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.base.budget.Priority;
+import io.anabranch.base.budget.Turns;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.raft.RaftGroup;
@@ -14,6 +16,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One spell of leadership, and the only way that a leader's parts reach the log and the loop. Once
@@ -33,7 +36,7 @@ public final class Term {
 
   private final Stamps stamps = new Stamps(this);
   private long bytesInFlight;
-  private boolean ended;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   public Term(long number, LocalShard shard) {
     this.number = number;
@@ -159,11 +162,29 @@ public final class Term {
   }
 
   public void end() {
-    ended = true;
+    ended.complete(null);
+  }
+
+  /**
+   * Runs a step that many of the node's leaders may have at the same moment, in one of its {@link
+   * Turns}. The turn lasts until the step's result or the end of the term.
+   */
+  public <T> CompletableFuture<T> inTurn(Duration patience, Supplier<CompletableFuture<T>> step) {
+    var admitted = new CompletableFuture<Void>();
+    CompletableFuture<T> result = admitted.thenCompose(_ -> step.get());
+    Turns turns = shard.scheduler().budget().turns();
+    turns.take(
+        () -> Priority.AWAITED,
+        patience,
+        () -> {
+          later(() -> admitted.complete(null));
+          return CompletableFuture.anyOf(result, ended);
+        });
+    return result;
   }
 
   private void run(Runnable task) {
-    if (!ended) {
+    if (!ended.isDone()) {
       task.run();
     }
   }

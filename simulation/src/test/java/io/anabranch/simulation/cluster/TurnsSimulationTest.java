@@ -10,6 +10,7 @@ import io.anabranch.base.budget.Priority;
 import io.anabranch.base.budget.Turns;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.net.NodeKind;
+import io.anabranch.raft.RaftGroup;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
@@ -89,6 +90,8 @@ class TurnsSimulationTest {
       edit("DROP INDEX by_body");
       waits(PRODUCTION_SHARD, "switch.armed", "store.sweep", this::merge);
 
+      waits(PRODUCTION_SHARD, null, "raft.handing-over", this::handOverProduction);
+
       List<Boolean> early =
           play(PRODUCTION_SHARD, "switch.armed", "switch.swapped", () -> createTable("third"));
       world.check(!early.contains(false), "production's swap waits for no turn", early);
@@ -162,7 +165,7 @@ class TurnsSimulationTest {
                 machine
                     .process()
                     .launch("hear", () -> machine.process().budget().neighborWrote(1, 0, false)));
-        director.sleep(Duration.ofMillis(50));
+        director.sleep(Duration.ofMillis(100));
       }
     }
 
@@ -172,6 +175,13 @@ class TurnsSimulationTest {
 
     private void createBranch() {
       client.finish(client.call(Endpoint.CREATE, BRANCH, new Messages.CreateBranch(false, null)));
+    }
+
+    private void handOverProduction() {
+      director.sleep(Duration.ofSeconds(1));
+      for (Machine machine : machines(PRODUCTION_SHARD)) {
+        machine.process().launch("hand-over", () -> machine.groups().forEach(RaftGroup::handOver));
+      }
     }
 
     private void createTable(String name) {
