@@ -14,7 +14,7 @@ and an own write under a key of the branch's own. The records named the first th
 ## Fix
 
 A shard's `Rules` are part of its replicated state. Every log starts with those of 0.2.0, and the first leader of this release logs `Upgrade` before anything else. `FirstHolds` keeps the old handling of hidden keys for the entries before that one.
-`Upgrade` plans nothing anew, since a switch may be armed across the restart.
+`Upgrade` plans no pending switch anew, since one may be armed across the restart.
 
 ## Tests
 

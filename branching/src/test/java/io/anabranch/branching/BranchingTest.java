@@ -25,7 +25,11 @@ final class BranchingTest {
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    pair = new ShardPair(folder);
+    start(new ShardPair(folder));
+  }
+
+  private void start(ShardPair started) {
+    pair = started;
     pair.ddl(
         PRODUCTION,
         "CREATE TABLE t (k int PRIMARY KEY, n int NOT NULL, v text); CREATE INDEX by_n ON t (n)");
@@ -71,7 +75,9 @@ final class BranchingTest {
   }
 
   @Test
-  void verifyFindsTheRowsThatAnInexactWayBackOnlyGuesses() {
+  void verifyFindsTheRowsThatAnInexactWayBackOnlyGuesses(@TempDir Path released) {
+    pair.close();
+    start(ShardPair.replaying(released));
     pair.ddl(branch, "CREATE INDEX by_v ON t (v)");
     DatabaseId other = pair.branch();
     pair.ddl(other, "ALTER TABLE t ALTER v TYPE varchar(2)");
@@ -79,6 +85,9 @@ final class BranchingTest {
     pair.mergeWithoutLineages(other);
     pair.put(PRODUCTION, "2,21,bb");
     pair.await(branch);
+    assertThat(differences(branch)).containsExactly("2 CHANGED");
+    pair.branches.upgrade();
+    pair.until(() -> pair.feeding(branch) == BranchRequests.Feeding.NEEDS_REBASE);
     assertThat(differences(branch)).containsExactly("2 CHANGED");
     pair.rebase(branch);
     assertHolds(branch, "1,30,a", "2,21,bb", "3,10,c");

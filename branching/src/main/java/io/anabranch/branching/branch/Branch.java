@@ -149,6 +149,16 @@ public record Branch(
     return OverlaidReader.open(table, overlay, base(), baseTrees(store), store);
   }
 
+  /**
+   * Returns whether it is fed across a merge that only earlier {@link Rules} followed. One whose
+   * switch may be armed does not count, since that must stay able to swap.
+   */
+  public boolean isFedByGuessing(History history) {
+    return fed != null
+        && pending == null
+        && history.mappings(fed.productionVersion(), anchor, schema()).isEmpty();
+  }
+
   public BranchRequests.Feeding feeding() {
     if (paused) {
       return BranchRequests.Feeding.PAUSED;

@@ -125,7 +125,9 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
       TableId table, Span span, RowMapping edited, SwitchPlan.Anchor anchor) {
     Optional<List<Undone>> merges = undo(table, span.changes());
     // Once production has dropped a column of the old key, nothing tells the branch's rows apart.
-    if (merges.isEmpty() || (rules == Rules.CURRENT && span.key(table, edited.from()).isEmpty())) {
+    if (merges.isEmpty()
+        || (rules == Rules.CURRENT
+            && (span.key(table, edited.from()).isEmpty() || span.isUndoneByGuessing(table)))) {
       return Optional.empty();
     }
     Optional<RowMapping> mapping = Optional.of(edited);

@@ -26,6 +26,14 @@ record Span(List<SchemaChange> changes, boolean backward) {
     return steps(table).allMatch(TableChange.Altered.class::isInstance);
   }
 
+  /** Returns whether 0.1.0 logged a change on the way that gives two values one result. */
+  boolean isUndoneByGuessing(TableId table) {
+    return changes.stream()
+        .anyMatch(change ->
+            change.find(table).orElse(null) instanceof TableChange.Altered step
+                && change.isUndoneByGuessing(step));
+  }
+
   /** Returns a table's changes, from the earlier version on, followed by another mapping. */
   Optional<RowMapping> redone(TableId table, RowMapping last) {
     return steps(table).findAny().isEmpty()

@@ -60,7 +60,7 @@ public final class MirrorMachine {
 
   public void apply(Batch batch, MirrorCommand command) {
     switch (command) {
-      case MirrorCommand.Upgrade(Rules rules) -> data.put(batch, rules);
+      case MirrorCommand.Upgrade(Rules rules) -> upgrade(batch, rules);
       case MirrorCommand.Want want -> want(batch, want);
       case MirrorCommand.BeginSeed begin -> beginSeed(batch, begin);
       case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);
@@ -123,6 +123,23 @@ public final class MirrorMachine {
     Reshaping reshaping = new Reshaping(data, batch);
     change.accept(reshaping);
     reshaping.finish();
+  }
+
+  private void upgrade(Batch batch, Rules rules) {
+    data.put(batch, rules);
+    List<BranchEntry> unsound =
+        data.entries().stream()
+            .filter(
+                entry -> entry.branch() != null && entry.branch().isFedByGuessing(data.history()))
+            .toList();
+    if (!unsound.isEmpty()) {
+      LogTail at = data.feed().applied();
+      Tables mirror = data.tables().current();
+      reshape(
+          batch,
+          reshaping ->
+              unsound.forEach(entry -> reshaping.edit(entry, branch -> branch.detach(at, mirror))));
+    }
   }
 
   private void want(Batch batch, MirrorCommand.Want want) {

@@ -187,6 +187,14 @@ public record SchemaChange(
         : table.rows().exactInverse(table.before(), computesFromStandIns);
   }
 
+  /** Returns whether the way back from one of its tables gives some values only by a guess. */
+  public boolean isUndoneByGuessing(TableChange.Altered table) {
+    TableChange.Altered visible = StoredChanges.visibleColumns(table);
+    return lineages == null
+        && reversal == null
+        && visible.rows().inverse(visible.before()).isEmpty();
+  }
+
   private Optional<ColumnLineage> findLineage(TableChange table) {
     return Optional.ofNullable(lineages).map(known -> known.get(table.id()));
   }
