@@ -14,5 +14,5 @@ from the certificate authority, which may be replaced. Each message of entries i
 
 **Test.** `TwoHistoriesSimulationTest.aDiskOfAnotherClusterTakesNoPartEvenWithAnOverride`.
 
-**Left open.** A folder that has never run under this version has no id. A group of one has no peer to compare with. A cluster that was started from a copy of another has that one's ids, which is
+**Left open.** A group of one has no peer to compare with. A cluster that was started from a copy of another has that one's ids, which is
 [another bug](folder-of-a-copied-cluster-passes-for-the-original.md).

@@ -9,6 +9,7 @@ Status: fixed
 
 import shutil
 import signal
+import time
 
 import psycopg2
 
@@ -32,7 +33,12 @@ def main():
     cluster.start("production-1")
     count = attempt(cluster, "SELECT count(*) FROM t")
     expect(count in (None, [(20,)]), True, f"the count {count} is right or refused")
-    expect(attempt(cluster, "INSERT INTO t SELECT generate_series(1, 20) ON CONFLICT DO NOTHING") is None, not CONTROL, "refused")
+    expect(
+        attempt(cluster, "INSERT INTO t SELECT generate_series(1, 20) ON CONFLICT DO NOTHING") is None,
+        not CONTROL,
+        "refused",
+    )
+    time.sleep(3)  # The catalog asks every 2 s.
     named = any("older than the catalog" in node.get("problem", "") for node in cluster.nodes())
     expect(named, not CONTROL, "status names the mismatch")
 

@@ -122,6 +122,9 @@ final class Admission {
   private void admit(boolean mayHaveVoted) {
     if (!admitted && !left && gate.informed()) {
       admitted = true;
+      if (replica.identity.isAnonymous()) {
+        replica.disown();
+      }
       replica.identity.adoptFromPeers();
       replica.admitted(gate.highestTerm(), mayHaveVoted);
     }

@@ -19,6 +19,7 @@ final class GroupIdentity {
   private final RaftLog log;
   private final List<NodeId> peers;
   private final Map<NodeId, Long> settledAtPeers = new HashMap<>();
+  private boolean metUnsettledPeer;
 
   GroupIdentity(RaftLog log, List<NodeId> peers) {
     this.log = log;
@@ -38,6 +39,7 @@ final class GroupIdentity {
       settledAtPeers.put(peer, theirs.value());
     } else {
       settledAtPeers.remove(peer);
+      metUnsettledPeer = true;
     }
     return !disputed().contains(peer);
   }
@@ -58,6 +60,14 @@ final class GroupIdentity {
     if (!isSettled() && !id.equals(id())) {
       log.save(log.ballot().withGroupId(id));
     }
+  }
+
+  /**
+   * Returns whether the group got its id without this replica. Its disk is then of an earlier
+   * release or has lost its ballot, and nothing says which cluster it is of.
+   */
+  boolean isAnonymous() {
+    return id() == null && !metUnsettledPeer && !settledAtPeers.isEmpty();
   }
 
   /** A disk that is old or empty may have forgotten the id, so the peers supply it. */

@@ -453,6 +453,18 @@ final class Replica {
     LOG.error(
         "Group {} went on without commands that this replica applied; its state will be replaced",
         config.group());
+    giveUpFrom(index);
+  }
+
+  /** Gives up the state and the log, if there are any, since they may be another cluster's. */
+  void disown() {
+    if (log.last().index() > 0 || applier.appliedIndex() > 0) {
+      LOG.warn("This replica's data does not name group {}, and will be replaced", config.group());
+      giveUpFrom(0);
+    }
+  }
+
+  private void giveUpFrom(long index) {
     log.save(log.ballot().withDiverged(true));
     log.startAfter(
         index <= log.terms().baseIndex()

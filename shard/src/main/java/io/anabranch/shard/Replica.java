@@ -94,11 +94,13 @@ final class Replica implements ShardHost, LocalShard {
             .filter(member -> !member.equals(transport.self()))
             .toList();
     this.digests =
-        new TreeDigests(task ->
-            scheduler.offload(() -> {
-              task.run();
-              return true;
-            }));
+        new TreeDigests(
+            task ->
+                scheduler.offload(() -> {
+                  task.run();
+                  return true;
+                }),
+            config.folder().resolve("digests"));
     this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(peers.size() + 1);
     this.folders = folders;

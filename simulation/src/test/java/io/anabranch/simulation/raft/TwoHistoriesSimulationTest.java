@@ -130,6 +130,27 @@ class TwoHistoriesSimulationTest {
         });
   }
 
+  /** Earlier releases kept no id, and their logs have the same terms in every cluster. */
+  @Test
+  void aDiskThatNamesNoGroupIsReplacedThoughItsLogFits() {
+    Group.run(
+        3,
+        group -> {
+          writeFor(group, Duration.ZERO);
+          Member misled = group.world.pick(group.members);
+          misled.whileDown =
+              () -> {
+                History.State own = misled.durable;
+                misled.durable = new History.State(own.applied(), own.count(), own.hash() + 1);
+                misled.disk.loseFiles("ballot");
+              };
+          misled.process.crash();
+          group.until("it runs again", () -> misled.process.alive());
+          writeFor(group, Duration.ZERO);
+        },
+        "snapshot");
+  }
+
   /** The copy is of running machines or of stopped ones, and so is the group that gets its disk. */
   @Test
   void aDiskOfACopyThatWentItsOwnWayTakesNoPart() {

@@ -24,6 +24,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switches in which some replicas of one shard build late. */
 class LateReplicaTest extends ShardsTest {
@@ -147,8 +149,9 @@ class LateReplicaTest extends ShardsTest {
     assertThat(shards.table("u").scan(SHARD).rows(session)).containsExactly("1|11");
   }
 
-  @Test
-  void aLateReplicaThatBuiltOtherRowsIsFetchedAnew() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateReplicaThatBuiltOtherRowsIsFetchedAnew(boolean peersRestart) {
     NodeId late = followers.getFirst();
     hold(late);
     losingAWrite.add(late);
@@ -156,6 +159,13 @@ class LateReplicaTest extends ShardsTest {
     shards.alter(WIDEN);
     shards.until(() -> !shards.status(late).caughtUp());
     assertThat(losingAWrite).isEmpty();
+    if (peersRestart) {
+      for (NodeId peer : List.of(followers.getLast(), leader)) {
+        shards.stop(peer);
+        shards.start(peer);
+        shards.until(() -> shards.status(peer).caughtUp());
+      }
+    }
 
     releaseAll();
     shards.until(() -> Files.exists(folder.resolve(late.name()).resolve("store-2")));
