@@ -40,9 +40,7 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     scheduler.budget().turns().shareAmong(shards.size());
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
     var starting =
-        shards.stream()
-            .map(shard -> scheduler.spawn("start-shard", () -> start(node, shard, storage)))
-            .toList();
+        Opening.of(shards, scheduler.budget().processors(), shard -> start(node, shard, storage));
     var warmUp = new WarmUp(node.folder().scratch().resolve("rehearsal"), scheduler);
     boolean followers = Placement.clusterOf(node.config(), node.topology()).getFirst().size() > 1;
     if (followers) {
