@@ -271,6 +271,60 @@ class OwnWriteHoldsTest {
     assertShows("1,1,10,own");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE t ALTER id TYPE numeric", BY_CODE})
+  void ownDeletesInATableThatBothSidesCreateOutlastItsNewKey(String newKey) {
+    String create =
+        "CREATE TABLE t (a int, id int, code int NOT NULL, v text, PRIMARY KEY (a, id))";
+    pair.alterProduction("DROP TABLE t");
+    pair.rebase(branch);
+    pair.ddl(branch, create);
+    pair.put(branch, "1,1,10,own", "1,2,20,own", "1,3,30,own");
+    boolean converts = !newKey.equals(BY_CODE);
+    if (converts) {
+      pair.delete(branch, "1,2,20,own");
+    }
+    pair.ddl(branch, newKey);
+    if (!converts) {
+      pair.delete(branch, "1,2,20,own");
+    }
+    pair.delete(branch, "1,3,30,own");
+    pair.alterProduction(create);
+    pair.alterProduction(newKey);
+    pair.put(PRODUCTION, "1,1,10,p", "1,2,20,p", "1,3,30,p", "1,4,40,p");
+    pair.awaitMirror();
+    pair.rebase(branch);
+    assertShows("1,1,10,own", "1,4,40,p");
+  }
+
+  @Test
+  void aRebaseFindsHeldRowsByTheirRewrittenKey() {
+    pair.delete(branch, "1,1,10,p");
+    pair.put(branch, "1,5,50,own", "1,6,60,own");
+    pair.alterProduction(BY_CODE + ", ALTER id TYPE bigint USING id + 2");
+    pair.put(PRODUCTION, "1,9,10,p", "1,3,11,p", "1,7,50,p", "1,8,61,p");
+    pair.awaitMirror();
+    pair.rebase(branch);
+    assertShows("1,9,10,p", "1,4,20,p", "1,5,30,p", "1,7,50,own", "1,8,60,own");
+  }
+
+  @Test
+  void aLateDeleteFindsItsRowByItsRewrittenKey() {
+    pair.alterProduction(BY_CODE + ", ALTER id TYPE bigint USING id + 2");
+    pair.put(PRODUCTION, "1,9,10,p", "1,3,11,p");
+    pair.awaitMirror();
+    pair.rebaseAround(branch, () -> pair.delete(branch, "1,1,10,p"));
+    assertShows("1,9,10,p", "1,4,20,p", "1,5,30,p");
+  }
+
+  @Test
+  void anOwnRowThatSharesOnlyTheNewKeyStopsTheRebase() {
+    pair.put(branch, "1,5,20,own");
+    pair.alterProduction(BY_CODE + ", ALTER id TYPE bigint USING id + 2");
+    pair.awaitMirror();
+    assertThat(pair.tryRebase(branch)).hasSize(1);
+  }
+
   @Test
   void aResetMayLeaveAHoldAcrossANewKey() {
     pair.delete(branch, "1,1,10,p");

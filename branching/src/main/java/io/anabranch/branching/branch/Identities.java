@@ -69,13 +69,8 @@ final class Identities {
     Overlay overlay = after.overlay();
     for (Table table : after.schema().tables()) {
       FormerTable former = formers.get(table.id());
-      if (KeyMappings.isCreated(after.anchor(), table.id())) {
-        // Its keys are noted in case production gets the same table, until they change.
-        identities.put(
-            table.id(),
-            former == null || former.keepsOwnKey()
-                ? RowIdentity.SHARED_KEY
-                : RowIdentity.SOURCE_KEY);
+      if (KeyMappings.isCreated(after.anchor(), table.id())
+          && (former == null || former.keepsOwnKey())) {
         continue;
       }
       NextTable next = next(before, former, after, table);
@@ -171,7 +166,8 @@ final class Identities {
     for (Table table : pending.overlay().rows().schema().tables()) {
       BaseTable rows = base.tables().get(table.id());
       FormerTable former = formers.get(table.id());
-      if (rows == null || former == null) {
+      if (former == null
+          || (rows == null && !KeyMappings.isCreated(pending.anchor(), table.id()))) {
         continue;
       }
       long version = version(branch, former, pending.anchor());
@@ -184,7 +180,7 @@ final class Identities {
                 ? begun.as(identity)
                 : KeyMove.begin(draft, former.version(), version, identity));
         RowMapping back =
-            former.ownKeyChange(identity).isPresent()
+            rows == null || former.ownKeyChange(identity).isPresent()
                 ? null
                 : mappings.formerKey(branch, former, rows, base).orElse(null);
         if (back == null) {
@@ -253,6 +249,10 @@ final class Identities {
   }
 
   private RowIdentity describe(Table table, long version, SwitchPlan.Anchor anchor, Base base) {
+    if (KeyMappings.isCreated(anchor, table.id())) {
+      // Its keys are noted in case production gets the same table.
+      return RowIdentity.SHARED_KEY;
+    }
     RowMapping edit =
         anchor.edits().find(table.id()).orElse(null) instanceof TableChange.Altered altered
             ? altered.rows()

@@ -7,7 +7,9 @@ import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -72,6 +74,29 @@ final class KeyMappings {
   Optional<RowMapping> keyOf(Table source, long at, long version) {
     Layout layout = source.layout();
     return span(at, version).key(source.id(), layout).map(key -> key.reading(layout));
+  }
+
+  /**
+   * Returns what production's conversions between two versions make of the values of the earlier
+   * key, if they still tell rows apart. Its columns need not be the key any more.
+   */
+  Optional<RowMapping> convertedKey(TableId table, long from, long to) {
+    return from > to ? Optional.empty() : span(from, to).net(table).flatMap(KeyMappings::ofOldKey);
+  }
+
+  private static Optional<RowMapping> ofOldKey(RowMapping rows) {
+    List<Layout.Field> fields = new ArrayList<>();
+    for (Layout.Field old : rows.from().keyOnly().fields()) {
+      Layout.Field field = rows.to().findField(old.id()).orElse(null);
+      // A key keeps no trailing zeros, so it cannot say which text its number has become.
+      if (field == null || (RowIdentity.hasEqualForms(old.type()) && field.type().isText())) {
+        return Optional.empty();
+      }
+      fields.add(field);
+    }
+    return RowMapping.tryOf(
+            rows.from().keyOnly(), new Layout(fields, rows.from().key()), rows.valuesById())
+        .filter(OneToOne::keepsKeysApart);
   }
 
   static boolean isCreated(SwitchPlan.Anchor anchor, TableId table) {

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param identity what they are afterwards
  * @param keys the tree that replaces the hidden keys at the swap
  * @param missing the old keys that no lookup has found
- * @param late the same, of writes that came too late for the search
+ * @param converted each of those under the form that production's rewrites have given it, if any
+ * @param late the missing keys of writes that came too late for the search
  * @param cursor the key at which the phase goes on
  * @param scanned the tree that the cursor is of
  */
@@ -36,6 +37,7 @@ public record KeyMove(
     RowIdentity identity,
     TreeId keys,
     TreeId missing,
+    TreeId converted,
     TreeId late,
     Phase phase,
     Bytes cursor,
@@ -75,6 +77,7 @@ public record KeyMove(
         draft.root(HiddenKeys.LAYOUT),
         draft.root(HiddenKeys.LAYOUT),
         draft.root(HiddenKeys.LAYOUT),
+        draft.root(HiddenKeys.LAYOUT),
         Phase.LOOKUP,
         Bytes.EMPTY,
         null);
@@ -90,11 +93,11 @@ public record KeyMove(
 
   /** Production's later changes alter how its rows give the same identity. */
   KeyMove as(RowIdentity next) {
-    return new KeyMove(from, to, next, keys, missing, late, phase, cursor, scanned);
+    return new KeyMove(from, to, next, keys, missing, converted, late, phase, cursor, scanned);
   }
 
   List<TreeId> trees() {
-    return List.of(keys, missing, late);
+    return List.of(keys, missing, converted, late);
   }
 
   /** Does the next slice, and returns the move as it is then. */
@@ -110,7 +113,7 @@ public record KeyMove(
               KEYS_PER_SLICE,
               (key, note) -> {
                 if (!mover.lookUp(key, note, sink)) {
-                  HiddenKeys.hide(batch, missing, key, note);
+                  miss(batch, mover, key, note);
                 }
               });
       case OWN_ROWS ->
@@ -119,7 +122,8 @@ public record KeyMove(
         if (searched == null || unfound.count() == 0) {
           yield nextPhase();
         }
-        Consumer<Bytes> search = mover.search(searched, sink, key -> takeMissing(batch, key));
+        Consumer<Bytes> search =
+            mover.search(searched, sink, form -> takeMissing(batch, mover, form));
         yield at(searched.tree().equals(scanned) ? cursor : Bytes.EMPTY, searched.tree())
             .some(searched.reader(), ROWS_PER_SLICE, (_, row) -> search.accept(row));
       }
@@ -135,8 +139,13 @@ public record KeyMove(
     }
     held.ifPresent(key -> {
       Bytes note = Objects.requireNonNull(batch.get(hidden, key));
-      if (!route.mover().lookUp(key, note, sink(batch))) {
-        HiddenKeys.hide(batch, phase.compareTo(Phase.SEARCH) < 0 ? missing : late, key, note);
+      if (route.mover().lookUp(key, note, sink(batch))) {
+        return;
+      }
+      if (phase.compareTo(Phase.SEARCH) < 0) {
+        miss(batch, route.mover(), key, note);
+      } else {
+        HiddenKeys.hide(batch, late, key, note);
       }
     });
   }
@@ -157,9 +166,19 @@ public record KeyMove(
         .ifPresent(key -> HiddenKeys.hide(batch, keys, key, HoldNote.OWN_ROW));
   }
 
-  private @Nullable Bytes takeMissing(Batch batch, Bytes key) {
-    Bytes note = batch.get(missing, key);
-    if (note != null) {
+  private void miss(Batch batch, KeyMover mover, Bytes key, Bytes note) {
+    HiddenKeys.hide(batch, missing, key, note);
+    if (mover.converts()) {
+      mover
+          .inRows(key)
+          .ifPresent(form -> batch.write(converted, form, batch.get(converted, form), key));
+    }
+  }
+
+  private @Nullable Bytes takeMissing(Batch batch, KeyMover mover, Bytes form) {
+    Bytes key = mover.converts() ? batch.get(converted, form) : form;
+    Bytes note = key == null ? null : batch.get(missing, key);
+    if (key != null && note != null) {
       batch.write(missing, key, note, null);
     }
     return note;
@@ -181,7 +200,7 @@ public record KeyMove(
   }
 
   private KeyMove at(Bytes key, @Nullable TreeId tree) {
-    return new KeyMove(from, to, identity, keys, missing, late, phase, key, tree);
+    return new KeyMove(from, to, identity, keys, missing, converted, late, phase, key, tree);
   }
 
   private KeyMove nextPhase() {
@@ -192,6 +211,6 @@ public record KeyMove(
           case SEARCH -> Phase.RECALL;
           case RECALL, DONE -> Phase.DONE;
         };
-    return new KeyMove(from, to, identity, keys, missing, late, next, Bytes.EMPTY, null);
+    return new KeyMove(from, to, identity, keys, missing, converted, late, next, Bytes.EMPTY, null);
   }
 }

@@ -12,6 +12,7 @@ import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,18 @@ import org.jspecify.annotations.Nullable;
  * up, then searched for, and at last taken from its {@link HoldNote}. It is for one task.
  */
 final class KeyMover {
-  /** Rows of production's, and how each gives its two identities. */
-  record Rows(TreeId tree, TreeReader reader, RowMapping oldKey, RowMapping newKey) {}
+  /**
+   * Rows of production's, and how each gives its two identities.
+   *
+   * @param converted where production has rewritten the old key's values, what they have become.
+   *     The rows then give the old key in that form.
+   */
+  record Rows(
+      TreeId tree,
+      TreeReader reader,
+      RowMapping oldKey,
+      RowMapping newKey,
+      @Nullable RowMapping converted) {}
 
   /** What else is known of the row that a key holds. */
   interface Hints {
@@ -54,6 +65,7 @@ final class KeyMover {
   private final Function<Bytes, List<Bytes>> lookup;
   private final @Nullable Rows searched;
   private final Hints hints;
+  private final @Nullable Function<Bytes, Optional<Bytes>> conversion;
   private final Supplier<Function<Bytes, Optional<Bytes>>> searchedKeys =
       Suppliers.memoize(() -> RowIdentity.keysBy(Objects.requireNonNull(searched()).oldKey()));
 
@@ -86,6 +98,8 @@ final class KeyMover {
         base != null && ofRow != null && isOrdered
             ? viaRows(base, trees, identity, ofRow)
             : _ -> List.of();
+    RowMapping converted = later == null || change.ofKey() != null ? null : later.converted();
+    conversion = converted == null ? null : ofKeys(converted);
     if (change.ofKey() != null) {
       lookup = viaKey(viaRows, change.ofKey());
       searched = null;
@@ -97,7 +111,7 @@ final class KeyMover {
       searched =
           isOrdered || base == null || ofRow == null || fromSource == null
               ? null
-              : new Rows(base.sourceRows(), trees.open(base.sourceRows()), fromSource, ofRow);
+              : new Rows(base.sourceRows(), trees.open(base.sourceRows()), fromSource, ofRow, null);
     }
   }
 
@@ -126,7 +140,18 @@ final class KeyMover {
   private boolean isAt(Bytes newKey, Bytes oldKey) {
     return Optional.ofNullable(Objects.requireNonNull(searched).reader().get(newKey))
         .flatMap(searchedKeys.get())
-        .equals(Optional.of(oldKey));
+        .filter(found -> inRows(oldKey).equals(Optional.of(found)))
+        .isPresent();
+  }
+
+  /** Returns whether the later rows give a hidden key only in a converted form. */
+  boolean converts() {
+    return conversion != null;
+  }
+
+  /** Returns a hidden key as the later rows give it. */
+  Optional<Bytes> inRows(Bytes key) {
+    return conversion == null ? Optional.of(key) : conversion.apply(key);
   }
 
   /** Returns the rows among which the others may be. No tree orders them by the old identity. */
@@ -135,9 +160,10 @@ final class KeyMover {
   }
 
   /**
-   * Returns what to do with each searched row. *
+   * Returns what to do with each searched row.
    *
-   * @param takeMissing returns the note of an old key that is still missing, which it is no longer
+   * @param takeMissing takes an old key {@link #inRows as the rows give it}, and returns its note
+   *     if it is still missing, which it is no longer
    */
   Consumer<Bytes> search(Rows rows, Sink sink, Function<Bytes, @Nullable Bytes> takeMissing) {
     Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(rows.oldKey());
@@ -163,15 +189,17 @@ final class KeyMover {
   /** Moves all of some keys at once. */
   void move(TreeReader keys, Sink sink) {
     Map<Bytes, Bytes> missing = new LinkedHashMap<>();
+    Map<Bytes, Bytes> sought = new HashMap<>();
     each(
         keys,
         (key, note) -> {
           if (!lookUp(key, note, sink)) {
             missing.put(key, note);
+            inRows(key).ifPresent(form -> sought.put(form, key));
           }
         });
     if (searched != null && !missing.isEmpty()) {
-      Consumer<Bytes> search = search(searched, sink, missing::remove);
+      Consumer<Bytes> search = search(searched, sink, form -> missing.remove(sought.get(form)));
       each(searched.reader(), (_, row) -> search.accept(row));
     }
     missing.forEach((key, note) -> recall(key, note, sink));
@@ -212,28 +240,35 @@ final class KeyMover {
   /** A key keeps no trailing zeros, so a row is the better witness. */
   private static Function<Bytes, List<Bytes>> viaKey(
       Function<Bytes, List<Bytes>> viaRows, RowMapping newKey) {
-    RowCodec codec = new RowCodec(newKey.from());
-    Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(newKey);
+    Function<Bytes, Optional<Bytes>> newKeys = ofKeys(newKey);
     return key -> {
       List<Bytes> found = viaRows.apply(key);
-      return found.isEmpty()
-          ? newKeys.apply(codec.encode(codec.decodeKey(key))).stream().toList()
-          : found;
+      return found.isEmpty() ? newKeys.apply(key).stream().toList() : found;
     };
   }
 
+  private static Function<Bytes, Optional<Bytes>> ofKeys(RowMapping mapping) {
+    RowCodec codec = new RowCodec(mapping.from());
+    Function<Bytes, Optional<Bytes>> keys = RowIdentity.keysBy(mapping);
+    return key -> keys.apply(codec.encode(codec.decodeKey(key)));
+  }
+
   /** The old rows only say where to look. */
-  private static Function<Bytes, List<Bytes>> viaLaterRows(
+  private Function<Bytes, List<Bytes>> viaLaterRows(
       Function<Bytes, List<Bytes>> viaRows, Rows later) {
     Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(later.oldKey());
     Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(later.newKey());
     boolean byOldKey = later.oldKey().keepsKey();
-    return key ->
-        (byOldKey ? List.of(key) : viaRows.apply(key))
-            .stream()
-                .map(later.reader()::get)
-                .filter(row -> row != null && oldKeys.apply(row).equals(Optional.of(key)))
-                .flatMap(row -> newKeys.apply(row).stream())
-                .toList();
+    return key -> {
+      Optional<Bytes> sought = inRows(key);
+      return sought.isEmpty()
+          ? List.of()
+          : (byOldKey ? List.of(sought.get()) : viaRows.apply(key))
+              .stream()
+                  .map(later.reader()::get)
+                  .filter(row -> row != null && oldKeys.apply(row).equals(sought))
+                  .flatMap(row -> newKeys.apply(row).stream())
+                  .toList();
+    };
   }
 }

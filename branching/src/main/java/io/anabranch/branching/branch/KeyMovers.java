@@ -107,9 +107,22 @@ final class KeyMovers {
     long at = old == null ? next.base().productionVersion() : old.version();
     RowMapping oldKey = mappings.keyOf(source, at, former.version()).orElse(null);
     RowMapping newKey = mappings.keyOf(source, at, next.version()).orElse(null);
+    RowMapping converted =
+        oldKey != null ? null : convertedKey(source.id(), former.version(), next.version(), at);
+    if (converted != null) {
+      oldKey = RowMapping.keyOf(converted.to()).reading(source.layout());
+    }
     return oldKey == null || newKey == null
         ? null
-        : new KeyMover.Rows(tree, store.tree(tree, null), oldKey, newKey);
+        : new KeyMover.Rows(tree, store.tree(tree, null), oldKey, newKey, converted);
+  }
+
+  /** A move keeps converted keys between its slices, so they must not depend on the moment. */
+  private @Nullable RowMapping convertedKey(TableId table, long from, long to, long at) {
+    return mappings
+        .convertedKey(table, from, to)
+        .filter(key -> mappings.convertedKey(table, from, at).equals(Optional.of(key)))
+        .orElse(null);
   }
 
   /** Goes by the row in a delete's note, and by the own row that has replaced the held one. */

@@ -46,7 +46,7 @@ public record RowIdentity(
             .allMatch(value -> value instanceof Expr.ColumnRef || !hasEqualForms(value.type()));
   }
 
-  private static boolean hasEqualForms(Type type) {
+  static boolean hasEqualForms(Type type) {
     return switch (type.kind()) {
       case NUMERIC, CHAR -> type.length() < 0;
       case REAL, DOUBLE, INTERVAL, JSONB -> true;
