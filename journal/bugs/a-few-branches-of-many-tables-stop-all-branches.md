@@ -16,6 +16,8 @@ Every branch has trees for its own writes to every table on every shard, about 7
 
 This bounds the cost and does not lower it: that node holds one such branch. Making a table's trees at its first write would remove it, but a commit cannot add a tree and write to it in one batch, so that needs a command of its own. It was not tried.
 
+These weights proved too low [after a start](restart-with-the-admitted-branches-kills-branch-nodes-for-good.md) and [in use](admitted-branches-with-a-few-own-rows-kill-branch-nodes.md).
+
 ## Tests
 
 The catalog's `BranchTest.branchesGetOnlyTheHeapThatTheirNodesHave`

@@ -2,11 +2,9 @@ package io.anabranch.base;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
-import com.google.common.hash.HashCode;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +18,7 @@ final class RecordCodec implements Codec {
 
   private final Class<?> type;
   private final @Nullable Map<Object, Encoding> encodings;
-  private final @Nullable ConcurrentMap<HashCode, Object> shared;
+  private final @Nullable SharedValues shared;
   private final RecordAccess access;
   // Resolved on first use, because a record may contain itself.
   private final Supplier<Field[]> fields = Suppliers.memoize(this::resolveFields);
@@ -30,7 +28,7 @@ final class RecordCodec implements Codec {
     // Weak keys are compared by identity.
     encodings =
         type.isAnnotationPresent(EncodedOnce.class) ? new MapMaker().weakKeys().makeMap() : null;
-    shared = type.isAnnotationPresent(Shared.class) ? new MapMaker().weakValues().makeMap() : null;
+    shared = type.isAnnotationPresent(Shared.class) ? new SharedValues() : null;
     access = RecordAccessors.of(type);
   }
 
@@ -80,9 +78,7 @@ final class RecordCodec implements Codec {
       throw new WireException(type.getName() + " has fields that this version does not know");
     }
     Object record = readFields(in, count);
-    return shared == null
-        ? record
-        : Objects.requireNonNullElse(shared.putIfAbsent(in.hashSince(start), record), record);
+    return shared == null ? record : shared.oneFor(record, in, start);
   }
 
   /** Reads as many of a longer record's first fields as this type has. */
@@ -119,6 +115,10 @@ final class RecordCodec implements Codec {
 
   private static Field field(RecordComponent component) {
     var declared = component.getAnnotatedType();
-    return new Field(component.getName(), Codecs.of(declared), Codecs.isNullable(declared));
+    Codec codec = Codecs.of(declared);
+    return new Field(
+        component.getName(),
+        component.isAnnotationPresent(Shared.class) ? SharedValues.around(codec) : codec,
+        Codecs.isNullable(declared));
   }
 }

@@ -44,6 +44,13 @@ public final class Wire {
     return decode(type, bytes.array(), 0, bytes.length());
   }
 
+  /**
+   * Returns an equal value whose {@link Shared} parts are those that others in the process have.
+   */
+  public static <T> T shared(Class<T> type, T value) {
+    return decode(type, encode(type, value));
+  }
+
   /** Decodes the first fields of a record from its first bytes, as a record that has only those. */
   public static <T extends Record> T decodeStart(Class<T> type, Bytes start) {
     var in = new WireInput(start.array(), 0, start.length());

@@ -78,10 +78,13 @@ class BranchTest extends CatalogFixture {
 
   @Test
   void branchesGetOnlyTheHeapThatTheirNodesHave() {
-    // Five such tables take a branch 1.15 MB, so the mirror and twelve branches fit in 16 MB.
-    String columns =
-        IntStream.range(0, 1_590).mapToObj(i -> ", c" + i + " int").collect(Collectors.joining());
-    IntFunction<String> create = i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns + ")";
+    // Such a table takes a branch 250 KB, so the mirror and twelve branches of five fit in 16 MB.
+    String indexes =
+        IntStream.range(0, 95)
+            .mapToObj(i -> ", UNIQUE (id, c" + i + ")")
+            .collect(Collectors.joining());
+    IntFunction<String> create =
+        i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns(95) + indexes + ")";
     catalog.ddl("production", IntStream.range(0, 5).mapToObj(create).toArray(String[]::new));
     IntStream.range(0, 12).forEach(i -> catalog.createBranch(admin, "b" + i));
     assertProblem(Kind.REFUSED, "more memory", () -> admin.createBranch("more", false, null));
@@ -92,6 +95,31 @@ class BranchTest extends CatalogFixture {
 
     admin.await(admin.dropBranch("b4"), _ -> {});
     catalog.createBranch(admin, "more");
+  }
+
+  @Test
+  void branchesShareTheDefinitionsOfTablesUntilTheyAlterThem() {
+    IntFunction<String> create =
+        i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns(1_590) + ")";
+    catalog.ddl("production", IntStream.range(0, 5).mapToObj(create).toArray(String[]::new));
+    IntStream.range(0, 30).forEach(i -> catalog.createBranch(admin, "b" + i));
+
+    String[] alter =
+        IntStream.range(0, 5)
+            .mapToObj(i -> "ALTER TABLE w" + i + " DROP c0")
+            .toArray(String[]::new);
+    catalog.ddl("b0", alter);
+    assertSqlError(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "drop a branch",
+        () -> IntStream.range(1, 5).forEach(i -> catalog.ddl("b" + i, alter)));
+    catalog.ddl("b0", "ALTER TABLE w0 DROP c1");
+  }
+
+  private static String columns(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> ", c" + i + " int")
+        .collect(Collectors.joining());
   }
 
   @Test

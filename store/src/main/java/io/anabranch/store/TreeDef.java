@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Shared;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
@@ -23,7 +24,8 @@ public sealed interface TreeDef {
    * @param added what the rows have in each column that the root lacked until then
    */
   @WireTag(0x215b2e)
-  record Root(Layout layout, @Nullable Map<ColumnId, Expr.Constant> added) implements TreeDef {
+  record Root(Layout layout, @Shared @Nullable Map<ColumnId, Expr.Constant> added)
+      implements TreeDef {
     public Root(Layout layout) {
       this(layout, null);
     }
@@ -53,12 +55,12 @@ public sealed interface TreeDef {
   record Entries(
       TreeId source,
       @Nullable FreezeId at,
-      List<Index.Part> parts,
-      @Nullable Expr predicate,
+      @Shared List<Index.Part> parts,
+      @Shared @Nullable Expr predicate,
       boolean unique)
       implements Derived {}
 
   /** Only misfits: the rows for which a condition is false or fails. */
   @WireTag(0x8a06fb)
-  record Rule(TreeId source, @Nullable FreezeId at, Expr condition) implements Derived {}
+  record Rule(TreeId source, @Nullable FreezeId at, @Shared Expr condition) implements Derived {}
 }

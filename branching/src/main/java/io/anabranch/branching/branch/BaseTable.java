@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
@@ -38,13 +39,20 @@ public record BaseTable(
    */
   public record Interim(@Nullable BaseTable target) {}
 
+  /** Every shard works out the same mappings for every branch, so they keep one copy. */
   BaseTable(
       Table source,
       TreeId sourceRows,
       RowMapping mapping,
       @Nullable RowMapping projection,
       Placement placement) {
-    this(source, sourceRows, mapping, projection, placement, null);
+    this(
+        source,
+        sourceRows,
+        Wire.shared(RowMapping.class, mapping),
+        projection == null ? null : Wire.shared(RowMapping.class, projection),
+        placement,
+        null);
   }
 
   /** Returns an interim table for this one. */

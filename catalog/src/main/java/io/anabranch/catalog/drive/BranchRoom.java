@@ -1,26 +1,36 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.SwitchPlan;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Refuses what the branch nodes could not hold. Each branch has trees for its own writes to each of
  * its tables on every shard, and a command that is in a shard's log must be applied at every start.
  *
+ * <p>A branch is weighed as if it were held, since another's merge can hold it and is not refused
+ * for that.
+ *
  * @param heapBytes the least heap that a branch node has for the tables of one shard
  */
 public record BranchRoom(long heapBytes) {
-  private static final long HEAP_PER_TREE = 1_300;
-  private static final long HEAP_PER_COLUMN = 150;
+  private static final long HEAP_PER_TREE = 1_400;
+  private static final long HEAP_PER_HELD_TREE = 1_100;
+
+  /** What a definition takes once it is decoded. All branches that have it share that. */
+  private static final long HEAP_PER_ENCODED_BYTE = 6;
 
   /** Returns why there is no room for another branch. There always is for the first. */
   public Optional<String> refusalOfBranch(CatalogState state) {
@@ -29,10 +39,18 @@ public record BranchRoom(long heapBytes) {
         : refusal(state, heapOf(state.production().current()));
   }
 
-  /** Throws unless there is room for what a change adds to a branch. */
-  void require(CatalogState state, SchemaChange change) {
-    long growth = growthBy(change);
-    if (growth > 0 && state.branches().size() > 1) {
+  /** Throws unless there is room for what a branch gains by its next base and edits. */
+  void require(CatalogState state, Branch.Definition now, SwitchPlan.Anchor next) {
+    if (state.branches().size() <= 1) {
+      return;
+    }
+    long growth = growthBy(next.edits()) - growthBy(now.edits());
+    if (next.productionVersion() != now.baseVersion()) {
+      growth +=
+          heapOf(state.production().at(next.productionVersion()))
+              - heapOf(state.production().at(now.baseVersion()));
+    }
+    if (growth > 0) {
       refusal(state, growth)
           .ifPresent(reason -> {
             throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason);
@@ -41,15 +59,24 @@ public record BranchRoom(long heapBytes) {
   }
 
   private Optional<String> refusal(CatalogState state, long growth) {
+    Schema mirror = state.production().current();
+    Set<Table> shared = Sets.newIdentityHashSet();
+    shared.addAll(mirror.tables());
     Map<Long, Long> bases = new HashMap<>();
-    long needed = growth + heapOf(state.production().current());
+    long needed = growth + heapOf(mirror);
     for (Branch branch : state.branches().values()) {
       Branch.Definition definition = branch.definition();
       needed +=
           bases.computeIfAbsent(
-              definition.baseVersion(), base -> heapOf(state.production().at(base)));
+              definition.baseVersion(),
+              version -> {
+                Schema base = state.production().at(version);
+                shared.addAll(base.tables());
+                return heapOf(base);
+              });
       needed += growthBy(definition.edits());
     }
+    needed += HEAP_PER_ENCODED_BYTE * shared.stream().mapToLong(BranchRoom::encodedBytes).sum();
     return needed <= heapBytes
         ? Optional.empty()
         : Optional.of(
@@ -58,24 +85,41 @@ public record BranchRoom(long heapBytes) {
                 .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20));
   }
 
-  private static long growthBy(SchemaChange change) {
-    return change.tables().stream()
-        .mapToLong(table ->
-            switch (table) {
-              case TableChange.Created(Table after) -> heapOf(after);
-              case TableChange.Dropped(Table before) -> -heapOf(before);
-              case TableChange.Altered altered ->
-                  heapOf(altered.after()) - heapOf(altered.before());
-            })
-        .sum();
+  private static long growthBy(SchemaChange edits) {
+    return edits.tables().stream().mapToLong(BranchRoom::growthBy).sum();
+  }
+
+  private static long growthBy(TableChange edit) {
+    long definition = HEAP_PER_ENCODED_BYTE * Wire.encode(TableChange.class, edit).length();
+    return switch (edit) {
+      case TableChange.Created(Table after) -> definition + heapOf(after);
+      // The mirror or an older base has this definition.
+      case TableChange.Dropped(Table before) -> -heapOf(before);
+      case TableChange.Altered altered ->
+          definition + heapOf(altered.after()) - heapOf(altered.before()) + copyOf(altered);
+    };
+  }
+
+  /** Production's rows may need a copy in the branch's layout, its indexes and a guard for each. */
+  private static long copyOf(TableChange.Altered edit) {
+    Table table = edit.after();
+    return HEAP_PER_TREE * (2 + table.indexes().size() + table.checks().size());
   }
 
   private static long heapOf(Schema schema) {
     return schema.tables().stream().mapToLong(BranchRoom::heapOf).sum();
   }
 
-  /** One tree has the own rows, and one the keys of the rows that they replace. */
+  /**
+   * One tree has the own rows, and one the keys of the rows that they replace. A hold keeps
+   * production's rows and indexes, and a branch keeps its schema's bytes.
+   */
   private static long heapOf(Table table) {
-    return HEAP_PER_TREE * (2 + table.indexes().size()) + HEAP_PER_COLUMN * table.columns().size();
+    int indexes = table.indexes().size();
+    return HEAP_PER_TREE * (2 + indexes) + HEAP_PER_HELD_TREE * (1 + indexes) + encodedBytes(table);
+  }
+
+  private static long encodedBytes(Table table) {
+    return Wire.encode(Table.class, table).length();
   }
 }

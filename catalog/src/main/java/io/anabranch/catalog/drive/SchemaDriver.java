@@ -85,11 +85,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
         refuseNewCounters(edits);
         SchemaLimit.requireSmallFills(edits);
         SchemaLimit.requireBoundedConversions(now.edits(), edits);
-        leader.branchRoom().require(term.state(), result.change());
-        plan(
-            SwitchPlan.edit(
-                now.version(), result.change(), new SwitchPlan.Anchor(now.baseVersion(), edits)),
-            result.notices());
+        var anchor = new SwitchPlan.Anchor(now.baseVersion(), edits);
+        leader.branchRoom().require(term.state(), now, anchor);
+        plan(SwitchPlan.edit(now.version(), result.change(), anchor), result.notices());
       }
     });
   }
@@ -125,8 +123,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    leader.branchRoom().require(state, diff.forBranch());
     var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
+    leader.branchRoom().require(state, branch.definition(), anchor);
     var plan =
         SwitchPlan.rebase(branch.definition().version(), diff.forBranch(), anchor, unwritten);
     draft.put(task, new Switch(draft.nextNumber(), database, plan, List.of()));

@@ -3,6 +3,7 @@ package io.anabranch.model.type;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param labels in their declared order
  */
 @EncodedOnce
+@Shared
 public record EnumType(long id, String name, List<Label> labels) {
   /** The most values of one type, which bounds the size of every plan that uses it. */
   public static final int MAX_LABELS = 1000;

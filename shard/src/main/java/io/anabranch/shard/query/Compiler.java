@@ -1,10 +1,10 @@
 package io.anabranch.shard.query;
 
-import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.CompiledPool;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
@@ -19,8 +19,9 @@ import java.util.Objects;
 
 /** Compiles plans and tables' rules, and keeps the recent ones. It is for one thread. */
 public final class Compiler {
-  private static final int PLAN_BYTES_CACHED = 2 << 20;
-  private static final int TABLES_CACHED = 2048;
+  private static final long HEAP_PER_PART = 1 << 10;
+  private static final long HEAP_PER_ENCODED_BYTE = 10;
+  private static final long HEAP_PER_FIELD = 8;
   private static final int LARGE_PLAN_BYTES = 64 << 10;
 
   /**
@@ -48,28 +49,24 @@ public final class Compiler {
 
   private record TableKey(DatabaseId database, long schemaVersion, TableId table) {}
 
-  private final Cache<PlanKey, Compiled> plans =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(PLAN_BYTES_CACHED)
-          .weigher((PlanKey key, Compiled plan) -> 256 + key.plan().length())
-          .build();
-  private final Cache<TableKey, TableRules> tables =
-      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(TABLES_CACHED).build();
+  private final CompiledPool.Cache<PlanKey, Compiled> plans = CompiledPool.PROCESS.newCache();
+  private final CompiledPool.Cache<TableKey, TableRules> tables = CompiledPool.PROCESS.newCache();
 
   public Compiled compile(DatabaseId database, Schema schema, Bytes plan) {
     var key = new PlanKey(database, schema.version(), plan);
-    Compiled compiled = plans.getIfPresent(key);
+    Compiled compiled = plans.get(key);
     if (compiled == null) {
       compiled = compileAnew(database, schema, plan);
-      plans.put(key, compiled);
+      // A plan keeps its table's rules alive, also once they have left their own cache.
+      long rules = compiled instanceof OnTable onTable ? heapOf(onTable.rules().table()) : 0;
+      plans.put(key, compiled, HEAP_PER_PART + HEAP_PER_ENCODED_BYTE * plan.length() + rules);
     }
     return compiled;
   }
 
   public TableRules rules(DatabaseId database, Schema schema, TableId table) {
     var key = new TableKey(database, schema.version(), table);
-    TableRules rules = tables.getIfPresent(key);
+    TableRules rules = tables.get(key);
     if (rules == null) {
       rules =
           new TableRules(
@@ -80,9 +77,15 @@ public final class Compiler {
                       new SqlException(
                           SqlState.UNDEFINED_TABLE,
                           "the table does not exist in schema version " + schema.version())));
-      tables.put(key, rules);
+      tables.put(key, rules, heapOf(rules.table()));
     }
     return rules;
+  }
+
+  /** Returns about how much heap a table's rules take. Each index has its own view of a row. */
+  private static long heapOf(Table table) {
+    return (1 + table.indexes().size()) * (HEAP_PER_PART + HEAP_PER_FIELD * table.columns().size())
+        + HEAP_PER_ENCODED_BYTE * Wire.encode(Table.class, table).length();
   }
 
   private Compiled compileAnew(DatabaseId database, Schema schema, Bytes plan) {

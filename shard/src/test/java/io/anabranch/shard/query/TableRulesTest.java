@@ -3,13 +3,16 @@ package io.anabranch.shard.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.CompiledPool;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
+import io.anabranch.protocol.DatabaseId;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,19 +30,35 @@ class TableRulesTest {
           false,
           null);
 
+  private final Table table =
+      new Table(
+          new TableId(1),
+          "t",
+          List.of(COLUMN),
+          new Table.PrimaryKey(new IndexId(3), "t_pkey", List.of(KEY)),
+          KEY,
+          List.of(INDEX),
+          List.of(),
+          null,
+          null);
+
+  @Test
+  void aShardKeepsRulesOnlyWhileItsNodeHasRoom() {
+    var schema = new Schema(1, List.of(table));
+    var compiler = new Compiler();
+    TableRules rules = compiler.rules(DatabaseId.PRODUCTION, schema, table.id());
+    assertThat(compiler.rules(DatabaseId.PRODUCTION, schema, table.id())).isSameAs(rules);
+
+    CompiledPool.Cache<Integer, Integer> otherShards = CompiledPool.PROCESS.newCache();
+    for (int i = 0; i < 8; i++) {
+      otherShards.put(i, i, Runtime.getRuntime().maxMemory() / 64);
+    }
+    otherShards.clear();
+    assertThat(compiler.rules(DatabaseId.PRODUCTION, schema, table.id())).isNotSameAs(rules);
+  }
+
   @Test
   void theRulesOfManyTablesKeepNoRows() {
-    var table =
-        new Table(
-            new TableId(1),
-            "t",
-            List.of(COLUMN),
-            new Table.PrimaryKey(new IndexId(3), "t_pkey", List.of(KEY)),
-            KEY,
-            List.of(INDEX),
-            List.of(),
-            null,
-            null);
     var rules = new TableRules(table);
     WeakReference<byte[]> row = write(rules);
 

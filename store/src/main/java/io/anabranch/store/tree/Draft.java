@@ -39,6 +39,8 @@ public final class Draft {
       return new Draft(shape, writer);
     } catch (Writes.NotAhead _) {
       return null;
+    } finally {
+      followers.release();
     }
   }
 

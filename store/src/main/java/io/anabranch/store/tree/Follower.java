@@ -14,6 +14,9 @@ interface Follower {
   void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after);
 
   static Follower all(List<Follower> followers) {
+    if (followers.size() <= 1) {
+      return followers.isEmpty() ? (_, _, _, _) -> {} : followers.getFirst();
+    }
     return (writer, key, before, after) -> {
       for (Follower follower : followers) {
         follower.follow(writer, key, before, after);
@@ -35,20 +38,8 @@ interface Follower {
             after == null ? null : codec.shown(after));
   }
 
-  /**
-   * Returns the follower of a derived tree, which passes changes of its own rows on to its
-   * children.
-   */
-  static Follower of(
-      TreeDef.Derived definition,
-      Layout source,
-      Spaces spaces,
-      boolean redefined,
-      Follower children) {
-    return new ShrinkingFollower(() -> compile(definition, source, spaces, redefined, children));
-  }
-
-  private static Follower compile(
+  /** Compiles the follower of a derived tree. */
+  static Follower compile(
       TreeDef.Derived definition,
       Layout source,
       Spaces spaces,

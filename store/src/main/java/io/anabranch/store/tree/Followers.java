@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.base.CompiledPool;
 import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
@@ -18,9 +19,15 @@ final class Followers {
 
   private final Map<TreeId, Follower> ofTree = new HashMap<>();
   private final Map<Long, Follower> ofBuild = new HashMap<>();
+  private final CompiledPool.Cache<Follower, Follower> compiled = CompiledPool.PROCESS.newCache();
 
   Followers(Shape shape) {
     this.shape = shape;
+  }
+
+  /** Lets go of all that was compiled. */
+  void release() {
+    compiled.clear();
   }
 
   /** Returns everything that must hear of a change to a complete tree's stored rows. */
@@ -39,7 +46,8 @@ final class Followers {
       if (child.spaces() != null) {
         Layout layout = Objects.requireNonNull(Objects.requireNonNull(shape.tree(source)).layout());
         complete.add(
-            Follower.of(
+            new ShrinkingFollower(
+                compiled,
                 (TreeDef.Derived) child.definition(),
                 layout,
                 child.spaces(),
@@ -79,7 +87,7 @@ final class Followers {
                         build.slots(), members(build, build.source(), build.layout())))));
   }
 
-  private static Follower members(Build build, TreeId parent, Layout layout) {
+  private Follower members(Build build, TreeId parent, Layout layout) {
     List<Follower> followers = new ArrayList<>();
     for (Build.Member member : build.childrenOf(parent)) {
       Follower children =
@@ -87,7 +95,8 @@ final class Followers {
               ? members(build, member.id(), rows.mapping().to())
               : Follower.all(List.of());
       followers.add(
-          Follower.of(
+          new ShrinkingFollower(
+              compiled,
               member.definition(),
               layout,
               Objects.requireNonNull(build.spaces().get(member.id())),

@@ -378,6 +378,7 @@ public final class Ledger {
       writer.forget(released);
       staging.forget(editor.adopted());
       shape = next;
+      followers.release();
       followers = new Followers(next);
       deferred.addAll(editor.deferred());
       changedBuilds.addAll(draft.changedBuilds());

@@ -1,6 +1,7 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
 import io.anabranch.model.row.Slots;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.Forest;
@@ -93,10 +94,10 @@ final class ShapeEditor {
       throw new IllegalArgumentException("the forest lacks the source of " + id);
     }
     Tree present = old.tree(id);
-    if (present == null) {
-      draft.putTree(id, create(id, definition, staging));
-    } else if (!present.definition().equals(definition)) {
-      draft.putTree(id, redefine(id, present, definition));
+    if (present == null || !present.definition().equals(definition)) {
+      // Each shard and branch has trees of the same layouts. They share them, as after a start.
+      TreeDef kept = Wire.shared(TreeDef.class, definition);
+      draft.putTree(id, present == null ? create(id, kept, staging) : redefine(id, present, kept));
     }
   }
 

@@ -2,19 +2,27 @@ package io.anabranch.store.tree;
 
 import io.anabranch.store.rocks.Space;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
+import org.pcollections.TreePMap;
 
 /**
  * Counts the trees, freezes and builds that use each space, so that one of them can come or go
  * without a look at the others. It is immutable.
  */
 final class SpaceUses {
-  static final SpaceUses NONE = new SpaceUses(HashTreePMap.empty(), HashTreePMap.empty());
+  private static final Comparator<Space> ORDER =
+      Comparator.comparingLong(Space::slot).thenComparingLong(Space::family);
+
+  /** An entry of a sorted map takes half the heap of a hashed one's, and each tree has three. */
+  private static final PMap<Space, Integer> NO_COUNTS = TreePMap.empty(ORDER);
+
+  static final SpaceUses NONE = new SpaceUses(NO_COUNTS, HashTreePMap.empty());
 
   /**
    * What one tree, freeze or build uses.
@@ -71,8 +79,7 @@ final class SpaceUses {
     PMap<Space, PMap<Space, Integer>> nextImages = images;
     for (Frozen frozen : use.captured()) {
       PMap<Space, Integer> counts =
-          count(
-              nextImages.getOrDefault(frozen.live(), HashTreePMap.empty()), frozen.images(), more);
+          count(nextImages.getOrDefault(frozen.live(), NO_COUNTS), frozen.images(), more);
       nextImages =
           counts.isEmpty()
               ? nextImages.minus(frozen.live())
