@@ -5,7 +5,6 @@
 | lead | finding |
 | --- | --- |
 | Django 3.2's change to `BigAutoField` is refused | It drops and creates a sequence by name, which no release offered, and gets `0A000`. The manual now gives the way round. |
-| Flyway fails validation where an own rank hides another branch's row | Not changed. An own row hides production's of the same key, as on any table, and Flyway chooses its keys itself. Production's history is right, since ranks are numbered afresh. The cure is a reset after recording, or a new branch. |
 | A revert's fills are audited uncut | [Cut already](a-full-audit-log-kills-the-catalog.md), like every entry. |
 | A merge of over 64 spilled runs has never run | `regressions/sql/sort-of-many-runs.py` runs one, and its rows are right. |
 | Volatile functions are thin in the random comparison | `SqlMatchesPostgresTest.randomVolatileCallsAreMadeAsOftenAsInPostgres` nests them in subqueries, unions, groups, sorts and writes. It found no difference. |

@@ -10,4 +10,6 @@
 
 **Test.** `MigrationToolsTest.whatProductionHasUndoneIsNotRecordedAgainWhereTheKeyIsTheName`.
 
+**Along the way.** The first form also refused stacked branches with Flyway, whose shared row differs only in the time of its run.
+
 **Left.** A row that reached production by hand is not known. A branch that is rebased, and then really rolls that migration back, is refused too.

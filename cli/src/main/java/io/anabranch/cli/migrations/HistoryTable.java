@@ -3,6 +3,7 @@ package io.anabranch.cli.migrations;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
@@ -231,7 +232,9 @@ record HistoryTable(
       Row present = byKey.get(row.of(key));
       if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
         if (!present.of(content()).equals(row.of(content()))) {
-          steps.add(new Step(update(present, row), mark(row, row.of(content()))));
+          // Stacked branches differ in when they ran a migration, which undoes nothing.
+          boolean same = MigrationNames.of(this, present).equals(MigrationNames.of(this, row));
+          steps.add(new Step(update(present, row), same ? null : mark(row, row.of(content()))));
         }
       } else if (listed.add(MigrationNames.of(this, row))) {
         String sql = insert(ranked ? row.with(RANK, "'" + ++rank + "'") : rebatched.apply(row));
@@ -278,6 +281,9 @@ record HistoryTable(
    * production's under another serial id. Production never reaches the ids that this hides.
    */
   List<String> doubles(List<Row> production, List<Row> seen) {
+    if (isRanked()) {
+      return uncoveredRanks(production, seen);
+    }
     if (!serial.containsAll(key)) {
       return List.of();
     }
@@ -292,6 +298,26 @@ record HistoryTable(
         .filter(row -> arrived.contains(MigrationNames.of(this, row)))
         .map(this::delete)
         .toList();
+  }
+
+  /**
+   * An own row that production lists under another rank hides a different migration. Deleting it
+   * would hide that still, so it is made equal to production's.
+   */
+  private List<String> uncoveredRanks(List<Row> production, List<Row> seen) {
+    Map<Long, Row> byRank = Maps.uniqueIndex(production, row -> row.number(RANK));
+    Set<List<String>> listed =
+        production.stream().map(row -> MigrationNames.of(this, row)).collect(toSet());
+    List<String> statements = new ArrayList<>();
+    for (Row own : seen) {
+      Row hidden = byRank.get(own.number(RANK));
+      if (hidden != null
+          && !hidden.get(SCRIPT).equals(own.get(SCRIPT))
+          && listed.contains(MigrationNames.of(this, own))) {
+        statements.add(update(own, hidden));
+      }
+    }
+    return statements;
   }
 
   private Set<List<String>> keys(List<Row> rows) {

@@ -77,8 +77,8 @@ final class InsertPlanner {
   WritePlan plan() {
     Relation rows = rows();
     Names names = WritePlanner.scope(planning, table, insert.table());
-    Outputs returning = WritePlanner.returning(insert.returning(), names);
     Conflicts conflicts = Conflicts.plan(planning, table, insert);
+    Outputs returning = WritePlanner.returning(insert.returning(), names);
     ShardStep step =
         ShardStep.of(
             planning.schema,

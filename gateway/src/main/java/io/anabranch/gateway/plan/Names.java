@@ -12,6 +12,7 @@ import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,7 @@ final class Names implements Scope {
   private final List<Range> ranges = new ArrayList<>();
   private final Map<String, CommonQuery> common = new HashMap<>();
   private final Map<Term, Expr> boundTerms = new HashMap<>();
+  private final Set<Term> toBindOnce = new HashSet<>();
   private boolean correlated;
   private boolean onShards;
   private boolean limited;
@@ -65,8 +67,11 @@ final class Names implements Scope {
   /** Binds a clause that is evaluated before the terms which {@link #supply} was given. */
   void withoutSupplied(Runnable binding) {
     Map<Term, Expr> supplied = Map.copyOf(boundTerms);
+    Set<Term> unbound = Set.copyOf(toBindOnce);
     boundTerms.clear();
+    toBindOnce.clear();
     binding.run();
+    toBindOnce.addAll(unbound);
     boundTerms.putAll(supplied);
   }
 
@@ -203,6 +208,11 @@ final class Names implements Scope {
     boundTerms.put(term, value);
   }
 
+  /** Makes every mention of a term stand for what its first mention is bound to. */
+  void bindOnce(Term term) {
+    toBindOnce.add(term);
+  }
+
   /** Returns the columns that {@code *} or {@code t.*} stands for. */
   List<Attribute> expand(Term.Star star) {
     List<Range> chosen =
@@ -274,6 +284,9 @@ final class Names implements Scope {
 
   @Override
   public @Nullable Expr intercept(Term term, Binder binder) {
+    if (!toBindOnce.isEmpty() && toBindOnce.remove(term)) {
+      supply(term, binder().bind(term));
+    }
     Expr supplied = boundTerms.isEmpty() ? null : boundTerms.get(term);
     return supplied != null ? supplied : new GatewayTerms(this, binder).bind(term);
   }

@@ -257,7 +257,7 @@ final class QueryPlanner {
         && (key instanceof Term.Subquery
             || !key.children().isEmpty()
             || key instanceof Term.Call)) {
-      names.supply(key, names.binder().bind(key));
+      names.bindOnce(key);
     }
   }
 

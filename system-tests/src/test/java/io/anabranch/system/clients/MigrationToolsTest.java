@@ -262,6 +262,28 @@ class MigrationToolsTest {
         .containsExactly("q|1", "a|2", "b|2", "c|3");
   }
 
+  @Test
+  void aRecordedBranchNoLongerHidesTheMigrationThatGotItsRank() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE flyway_schema_history (installed_rank int PRIMARY KEY, version text, script text)");
+    for (String name : List.of("a", "b")) {
+      cluster.execute(
+          branch(name),
+          "ALTER TABLE invoices ADD " + name + " int",
+          "INSERT INTO flyway_schema_history VALUES (1, '%s', '%<s.sql')".formatted(name));
+    }
+    release("a");
+    release("b");
+
+    assertThat(cluster.ok("record-migrations", "b").get("statements")).isEmpty();
+    for (String database : List.of(PRODUCTION, "a", "b")) {
+      assertThat(cluster.query(database, "SELECT * FROM flyway_schema_history ORDER BY 1"))
+          .containsExactly("1|a|a.sql", "2|b|b.sql");
+    }
+  }
+
   /** The row with a higher id stands for one that another gateway numbered. */
   @Test
   void aMigrationIsNumberedAboveAllThatAreListed() throws Exception {
