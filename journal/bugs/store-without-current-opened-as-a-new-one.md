@@ -2,7 +2,8 @@
 
 Found by independent model-run testing of 9256e403, by reading.
 
-**How it showed.** RocksDB starts a new database in such a folder, and deletes the tables as unused. With one replica, the loss of a 16-byte file so cost all the rows.
+**How it showed.** RocksDB starts a new database in such a folder, if the empty write-ahead log is missing too, as after a copy that skips `*.log`. With one replica, nothing else
+has the rows. Our first test removed only `CURRENT`, and passed without the fix.
 
 **Cause.** The manifest was checked only if `CURRENT` existed, since a new folder has none.
 

@@ -58,7 +58,10 @@ class StoreFoldersTest {
 
   @Test
   void aStoreThatHasLostItsCurrentFileIsSetAsideWithItsTables() throws IOException {
-    Files.delete(snapshot.resolve("CURRENT"));
+    // RocksDB itself refuses such a folder only while it has an empty write-ahead log.
+    for (String name : snapshot.toFile().list((_, file) -> file.matches("CURRENT|.*\\.log"))) {
+      Files.delete(snapshot.resolve(name));
+    }
     String[] files = snapshot.toFile().list((_, name) -> name.endsWith(".sst"));
     Files.move(snapshot, parent.resolve("store-2"));
     try (Store store = folders.open()) {

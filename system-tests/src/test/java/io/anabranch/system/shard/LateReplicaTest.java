@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,16 @@ class LateReplicaTest extends ShardsTest {
   @Test
   void aBuildThatFailsOnTheLeaderAloneFailsNoSwitch() {
     failBuilds(leader);
-    shards.alter(WIDEN);
+    followers.forEach(this::hold);
+    shards.beginBeside(WIDEN);
+    shards.until(() -> held.containsAll(shards.replicas(SHARD)));
+    for (int look = 0; look < 5; look++) {
+      shards.scheduler.sleep(Duration.ofMillis(100));
+      assertThat(shards.phases()).element(SHARD).isEqualTo(Phase.BUILDING);
+    }
+    releaseAll();
+    shards.awaitReady();
+    shards.swap(1);
     assertThat(shards.table("t").scan(SHARD).rows(session)).containsExactly("1|11", "2|21");
   }
 
