@@ -55,6 +55,10 @@ final class FakeShards {
   volatile boolean silent;
   final AtomicInteger askedToMakeWay = new AtomicInteger();
   volatile long rowsPerTable;
+
+  /** A branch's schema cannot be computed from a version of production's before this one. */
+  volatile long oldestAnchor;
+
   volatile long freeDiskBytes = Long.MAX_VALUE;
   final AtomicInteger armsToRefuse = new AtomicInteger();
   final AtomicInteger holdsToVoid = new AtomicInteger();
@@ -419,6 +423,13 @@ final class FakeShards {
             0,
             null,
             SwitchRequests.Wait.LARGE_COMMIT);
+      }
+      if (change.phase == Phase.READY
+          && change.plan.anchor() != null
+          && change.plan.anchor().productionVersion() < oldestAnchor) {
+        var refusal = new Misfit("", List.of(), SqlState.STATEMENT_TOO_COMPLEX, "too large");
+        return new Progress(
+            Phase.READY, 0, 0, 0, new Misfit.Listing(1, List.of(refusal)), 0, 0, null, null);
       }
       var misfit =
           new Misfit(

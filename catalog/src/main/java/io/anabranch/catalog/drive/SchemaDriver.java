@@ -72,7 +72,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   void ddl(Task.RunDdl ddl) {
     run(() -> {
-      awaitOpenAttempt();
+      awaitOpenAttempt(database);
       Edited result = edit(ddl);
       if (result.change().isEmpty()) {
         term.update(draft ->
@@ -170,9 +170,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
    * planner runs again for as long as it neither plans a switch nor ends the task.
    */
   private void run(Runnable planner) {
-    while (term.state().findSwitch(task).isEmpty()) {
-      if (!term.state().tasks().containsKey(task.id())) {
-        return;
+    while (term.state().tasks().containsKey(task.id())) {
+      if (term.state().findSwitch(task).isPresent()) {
+        driver.run(this);
+        continue;
       }
       leader.checkCancelled(task);
       try {
@@ -181,15 +182,14 @@ final class SchemaDriver implements SwitchDriver.Owner {
         throw new Stopped(Failure.of(invalid));
       }
     }
-    driver.run(this);
   }
 
-  /** The client may have seen a swap on the shards that the catalog has yet to record. */
-  private void awaitOpenAttempt() {
-    Optional<Switch> open = term.state().attempting(database);
-    while (open.isPresent() && term.state().attempting(database).equals(open)) {
+  /** A client or a mirror may have seen a swap on the shards that the catalog has yet to record. */
+  private void awaitOpenAttempt(DatabaseId of) {
+    Optional<Switch> open = term.state().attempting(of);
+    while (open.isPresent() && term.state().attempting(of).equals(open)) {
       term.awaitUntil(
-          state -> !state.attempting(database).equals(open) || state.isCancelled(task), RECHECK);
+          state -> !state.attempting(of).equals(open) || state.isCancelled(task), RECHECK);
       leader.checkCancelled(task);
     }
   }
@@ -328,15 +328,44 @@ final class SchemaDriver implements SwitchDriver.Owner {
   public boolean clearToSwap(Supplier<SwitchDriver.Built> build) {
     SwitchDriver.Built built = build.get();
     if (built.misfitCount() > 0) {
-      throw new Stopped(
+      Failure failure =
           database.equals(DatabaseId.PRODUCTION)
               ? Refusals.notEmpty(firstMisfit(built).table())
-              : Refusals.rowsDoNotFit(built));
+              : Refusals.rowsDoNotFit(built);
+      if (mayBeOvertaken(failure)) {
+        awaitOpenAttempt(DatabaseId.PRODUCTION);
+      }
+      throw new Stopped(failure);
     }
     if (task.command() instanceof Task.RunDdl ddl && Boolean.TRUE.equals(ddl.rides())) {
       awaitRider();
     }
     return true;
+  }
+
+  /**
+   * Production does not wait for a rebase. If it rewrites a table that the rebase is to bring in, a
+   * shard may no longer have the rows that the plan is for, and cannot compute the new schema.
+   */
+  private boolean mayBeOvertaken(Failure failure) {
+    return failure.state() == SqlState.STATEMENT_TOO_COMPLEX
+        && (task.command() instanceof Task.Rebase || task.command() instanceof Task.Adopt);
+  }
+
+  @Override
+  public void cancelled(Draft draft, Task owner, Failure failure) {
+    SwitchPlan.Anchor anchor = draft.state().switchOf(owner).plan().anchor();
+    if (!mayBeOvertaken(failure)
+        || anchor == null
+        || anchor.productionVersion() == draft.state().production().current().version()) {
+      draft.fail(owner, failure);
+      return;
+    }
+    try {
+      planRebase(draft, Set.of());
+    } catch (SqlException invalid) {
+      draft.fail(owner, Failure.of(invalid));
+    }
   }
 
   private static Misfit firstMisfit(SwitchDriver.Built built) {
@@ -371,6 +400,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
         anchor == null
             ? draft.state().production().current().version()
             : change.plan().fromVersion();
+    boolean isRebase =
+        anchor != null
+            && anchor.productionVersion()
+                != draft.state().branch(database).definition().baseVersion();
     if (anchor == null) {
       Keeping.swapped(draft, change.plan().change());
     } else if (task.command() instanceof Task.RunDdl) {
@@ -391,6 +424,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
       draft.audit(task.user(), "ddl", task.databaseName(), String.join(";\n", ddl.statements()));
     }
     draft.end(task.done(fromVersion + 1, change.notices()));
+    if (isRebase) {
+      draft.followMissedRewrites(database);
+    }
   }
 
   private Branch noteFollowed(Draft draft, Branch branch) {

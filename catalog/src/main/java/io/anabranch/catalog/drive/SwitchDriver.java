@@ -77,6 +77,11 @@ final class SwitchDriver {
       throw new Stopped(failure);
     }
 
+    /** Ends the task, or gives it another switch, once every shard has cancelled this one. */
+    default void cancelled(Draft draft, Task task, Failure failure) {
+      draft.fail(task, failure);
+    }
+
     /** Records the swap and ends the task, in the update that forgets the switch. */
     void swapped(Draft draft, Switch change, SwitchReport report);
   }
@@ -128,7 +133,7 @@ final class SwitchDriver {
     this.unsent = term.state().findSwitch(task).isEmpty();
   }
 
-  /** Runs the switch to its end, and ends the task. */
+  /** Runs the switch to its end. That ends the task, unless the owner gives it another switch. */
   void run(Owner owner) {
     if (current().openAttempt() != 0 && conclude(Outcome.ABORT, owner) == Outcome.COMMIT) {
       return;
@@ -143,7 +148,7 @@ final class SwitchDriver {
         term.update(draft -> draft.put(task, current().failed(stopped.failure())));
       }
     }
-    cancel(failure);
+    cancel(failure, owner);
   }
 
   private void swap(Owner owner) {
@@ -330,7 +335,7 @@ final class SwitchDriver {
   }
 
   /** No attempt is open here, and each earlier one was aborted, so it cannot be too late. */
-  private void cancel(Failure failure) {
+  private void cancel(Failure failure, Owner owner) {
     var cancel = new SwitchRequests.Cancel(database, current().id());
     Failpoints.reach("catalog.switch.cancelling");
     if (shards.ask(SwitchRequests.DECISION_SHARD, cancel).phase() == Phase.SWAPPED) {
@@ -339,7 +344,7 @@ final class SwitchDriver {
     }
     shards.askAll(cancel);
     Failpoints.reach("catalog.switch.cancelled");
-    term.update(draft -> draft.fail(task, failure));
+    term.update(draft -> owner.cancelled(draft, task, failure));
   }
 
   private SwitchReport show(List<Progress> reports) {

@@ -38,6 +38,12 @@ public final class Bystander {
     return !rewritten.isEmpty() && (isQueued(Task.Adopt.class) || mayBeRebased(rewritten));
   }
 
+  /** Returns whether an earlier change calls for such a rebase, and none is queued. */
+  boolean lacksRebase() {
+    List<Table> rewritten = rewritten();
+    return !rewritten.isEmpty() && mayBeRebased(rewritten) && !isQueued(Task.Follow.class);
+  }
+
   /** Returns whether such a rebase is waiting or running, or comes with a swap under way. */
   public boolean awaitsRebase() {
     return isQueued(Task.Follow.class)

@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import com.google.common.base.Ascii;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.DatabaseId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,6 @@ public final class Draft {
   /** Moves production's schema on, and queues the rebases that this calls for. */
   public void changeProduction(SchemaChange change) {
     add(new Edit.ChangeProduction(change));
-    long version = state().production().current().version();
     for (Branch branch : List.copyOf(state().branches().values())) {
       // One that is not yet at the head of its queue will take in this change too.
       boolean queued =
@@ -77,10 +77,23 @@ public final class Draft {
               .skip(1)
               .anyMatch(task -> task.command() instanceof Task.Follow);
       if (!queued && new Bystander(state(), branch).isRebasedBy(change)) {
-        String id = "follow-%d-%d".formatted(branch.id().value(), version);
-        put(new Task(id, branch, Bystander.SYSTEM_USER, new Task.Follow()));
+        follow(branch);
       }
     }
+  }
+
+  /** Queues the rebase that a branch needs for tables which it has only just taken in. */
+  public void followMissedRewrites(DatabaseId id) {
+    Branch branch = state().branch(id);
+    if (new Bystander(state(), branch).lacksRebase()) {
+      follow(branch);
+    }
+  }
+
+  private void follow(Branch branch) {
+    long version = state().production().current().version();
+    String id = "follow-%d-%d".formatted(branch.id().value(), version);
+    put(new Task(id, branch, Bystander.SYSTEM_USER, new Task.Follow()));
   }
 
   /** Ends a task that is still waiting, and asks one that runs to stop. */
