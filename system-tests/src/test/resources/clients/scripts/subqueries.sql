@@ -106,3 +106,13 @@ INSERT INTO unneeded VALUES (9);
 WITH w AS (SELECT 10 / (g - 3) x FROM generate_series(1, 5) g) SELECT id FROM unneeded WHERE (id > 0 OR id = (SELECT sum(x) FROM w)) AND id > (SELECT count(x) FROM w);
 SELECT generate_series(1, 2) FROM generate_series(1, 3) WHERE generate_series > 2;
 SELECT count(*) FROM (SELECT generate_series(1, 5) FROM generate_series(1, 40) g WHERE random() < 0.5) s HAVING count(*) % 5 <> 0;
+
+-- An array's elements take their common type before they meet the other side.
+SELECT timestamp '2024-03-10 00:30' = ANY(ARRAY['2024-03-10 00:30', date '2024-03-19']);
+SELECT timestamp '2024-03-10 00:15' < ALL(ARRAY['2024-03-10 00:30', date '2024-03-19']);
+SELECT 2 > ANY(ARRAY[3, 1.5]), 'b' LIKE ANY(ARRAY['a%', 'b%']), 1 <> ALL(ARRAY[2, NULL]);
+
+-- A subquery reads only the columns that its outer query has grouped by.
+SELECT g % 2, (SELECT count(*) FROM loans WHERE id > g % 2) FROM generate_series(0, 1) g GROUP BY 1 ORDER BY 1;
+SELECT g, (SELECT count(*) FROM loans WHERE id > g % 2) FROM generate_series(0, 1) g GROUP BY g ORDER BY 1;
+SELECT sum(g) IN (SELECT id FROM loans) FROM generate_series(0, 1) g;

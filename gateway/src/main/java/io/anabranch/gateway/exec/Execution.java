@@ -38,6 +38,7 @@ public final class Execution implements AutoCloseable {
   private long longestRow = 64 << 10;
   private @Nullable ReadSet reads;
   private @Nullable ReadPoint readPoint;
+  private boolean askedShards;
 
   public Execution(Session session, Slots slots, List<Object> parameters) {
     this.session = session;
@@ -148,8 +149,9 @@ public final class Execution implements AutoCloseable {
     });
   }
 
-  /** Warns of misfits, once for each table, if a shard said that there are any. */
-  public void noteMisfits(Result result, Table table) {
+  /** Takes note of the shards' answer, and warns of misfits, once for each table. */
+  public void noteResult(Result result, Table table) {
+    askedShards = true;
     if (result.misfits()) {
       once(
           table.id(),
@@ -181,12 +183,18 @@ public final class Execution implements AutoCloseable {
   }
 
   /**
-   * Makes sure that the reads still to come will find the planned schema. Once a row has gone to
-   * the client, the statement can no longer be planned again.
+   * Makes sure that the planned schema is production's or the branch's, also for reads that are
+   * still to come or were never needed. Once a row has gone to the client, the statement can no
+   * longer be planned again.
    */
-  public void requireSchemaForLaterReads() {
-    if (reads != null && session.isolation().transactionPoint() == null) {
-      session.isolation().requireSchema(Objects.requireNonNull(readPoint()), reads.schemaVersion());
+  public void requireSchema(long version) {
+    if (session.isolation().transactionPoint() != null) {
+      return;
+    }
+    if (reads != null) {
+      session.isolation().requireSchema(Objects.requireNonNull(readPoint()), version);
+    } else if (!askedShards) {
+      session.database().requireSchema(version);
     }
   }
 

@@ -87,7 +87,7 @@ public final class ShardStep {
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
     ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
     Result result = execution.session().work().execute(plan, arguments, point);
-    execution.noteMisfits(result, table);
+    execution.noteResult(result, table);
     return result;
   }
 

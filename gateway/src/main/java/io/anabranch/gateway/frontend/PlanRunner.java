@@ -146,7 +146,9 @@ final class PlanRunner {
                       return row;
                     })
                 .prefetched();
-        execution.requireSchemaForLaterReads();
+        if (plan.usesTables()) {
+          execution.requireSchema(plan.schemaVersion());
+        }
       }
       // Whatever can fail must fail before the commit, and the commit before any row is sent. A
       // query locks all its rows before it sends one, since it may have to start again for any.

@@ -239,6 +239,14 @@ public final class Typing {
             .toList());
   }
 
+  /** Gives the elements of an array the type that they share, unless none has a type yet. */
+  public static List<Expr> elements(List<Expr> values) {
+    if (values.stream().allMatch(Typing::isUnknown)) {
+      return values;
+    }
+    return coerceAll(values, commonType(values, "ARRAY"));
+  }
+
   /** Builds {@code = ANY}, whose elements keep their type whatever the operand's. */
   public static Expr anyOf(Expr operand, List<Expr> candidates) {
     if (operand.type().isEnum() || hasEnum(candidates)) {

@@ -41,6 +41,14 @@ public final class DatabaseClient {
     return learn(cluster.askAny(new ReadSchema(id)));
   }
 
+  /** Throws {@link StaleSchemaException} if a switch from this version has finished. */
+  public void requireSchema(long version) {
+    Schema newest = refreshSchema();
+    if (newest.version() > version) {
+      throw new StaleSchemaException(newest);
+    }
+  }
+
   /** Returns, by shard, production's newest position or a branch's P. */
   public List<Long> positions() {
     return cluster.await(cluster.router().callAll(new ReadPosition(id), Router.PATIENCE)).stream()

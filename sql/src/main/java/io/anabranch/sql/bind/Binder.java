@@ -255,15 +255,30 @@ public final class Binder {
     if (elements.isEmpty()) {
       return term.all() ? Exprs.TRUE : Exprs.FALSE;
     }
-    if (term.symbol().equals(term.all() ? "<>" : "=") && !Expansions.isRow(term.value())) {
-      Expr member =
-          apply(
-              Stream.concat(Stream.of(term.value()), elements.stream()).toList(),
-              operands -> Typing.anyOf(operands.getFirst(), operands.subList(1, operands.size())));
-      return term.all() ? new Expr.Not(member) : member;
+    if (Expansions.isRow(term.value())) {
+      Term.Form.Kind joined = term.all() ? Term.Form.Kind.AND : Term.Form.Kind.OR;
+      return bindOpen(Expansions.each(term.symbol(), term.value(), elements, joined));
     }
-    Term.Form.Kind joined = term.all() ? Term.Form.Kind.AND : Term.Form.Kind.OR;
-    return bindOpen(Expansions.each(term.symbol(), term.value(), elements, joined));
+    boolean membership = term.symbol().equals(term.all() ? "<>" : "=");
+    if (!membership && elements.size() > 1) {
+      term.value().requireNotRandom("this comparison with a list");
+    }
+    return apply(
+        Stream.concat(Stream.of(term.value()), elements.stream()).toList(),
+        operands -> {
+          Expr value = operands.getFirst();
+          List<Expr> candidates = Typing.elements(operands.subList(1, operands.size()));
+          if (membership) {
+            Expr member = Typing.anyOf(value, candidates);
+            return term.all() ? new Expr.Not(member) : member;
+          }
+          List<Expr> tests =
+              candidates.stream()
+                  .map(candidate -> Typing.operator(term.symbol(), List.of(value, candidate)))
+                  .map(test -> Typing.condition(test, "ANY or ALL"))
+                  .toList();
+          return term.all() ? new Expr.And(tests) : new Expr.Or(tests);
+        });
   }
 
   private static Expr is(Expr condition, Expr truth) {
